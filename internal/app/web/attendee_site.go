@@ -2,8 +2,9 @@ package web
 
 import (
 	"context"
+	"math"
 	"net/http"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"github.com/coder/websocket"
@@ -59,14 +60,19 @@ type agentEvent struct {
 type attendeeSite struct {
 	agent  AttendeeAgent
 	player *AgentPlayer
-	// hasUploadChoice is true once the user has set the upload limit since the agent's start.
-	hasUploadChoice atomic.Bool
+
+	choiceMutex sync.Mutex
+	// choiceTimeMs is the Unix time at which the user selected the upload limit in effect, or -1 if they have selected none.
+	choiceTimeMs int64
 }
+
+// currentChoiceTimeMs is the time of every choice since the agent's start, which follows all stored ones whatever the clock did.
+const currentChoiceTimeMs = math.MaxInt64
 
 // NewAttendeeSite returns the handler of the attendee agent's loopback address. player is the Player of
 // the agent's machine.
 func NewAttendeeSite(agent AttendeeAgent, webRTC *gateway.Gateway, player *AgentPlayer) http.Handler {
-	site := &attendeeSite{agent: agent, player: player}
+	site := &attendeeSite{agent: agent, player: player, choiceTimeMs: -1}
 	mux := newAgentMux(site.getDeployment)
 	mux.HandleFunc("GET /{$}", site.servePage)
 	mux.Handle("GET /api/meeting", httpapi.HandlerFunc(site.serveMeeting))
@@ -156,8 +162,9 @@ func (site *attendeeSite) serveJoin(writer http.ResponseWriter, request *http.Re
 		IsReconnect bool `json:"is_reconnect"`
 		// UploadLimit is the user's choice, or nil. It applies before the agent joins.
 		UploadLimit *config.UploadLimit `json:"upload_limit"`
-		// StoredUploadLimit is an earlier choice in the page's browser, or nil. Any choice since the agent's start is later.
+		// StoredUploadLimit is an earlier choice in the page's browser, or nil. StoredTimeMs is its Unix time, or 0 if that is unknown.
 		StoredUploadLimit *config.UploadLimit `json:"stored_upload_limit"`
+		StoredTimeMs      int64               `json:"stored_time_ms"`
 	}
 	if err := httpapi.ReadJSON(writer, request, &body); err != nil {
 		return err
@@ -166,9 +173,9 @@ func (site *attendeeSite) serveJoin(writer http.ResponseWriter, request *http.Re
 	switch {
 	case body.IsReconnect && joinedToken != "" && joinedToken != token:
 	case body.UploadLimit != nil:
-		site.chooseUploadLimit(*body.UploadLimit)
-	case body.StoredUploadLimit != nil && !site.hasUploadChoice.Load():
-		site.chooseUploadLimit(*body.StoredUploadLimit)
+		site.chooseUploadLimit(*body.UploadLimit, currentChoiceTimeMs)
+	case body.StoredUploadLimit != nil:
+		site.chooseUploadLimit(*body.StoredUploadLimit, body.StoredTimeMs)
 	}
 	if joinedToken == "" || (joinedToken != token && !body.IsReconnect) {
 		site.player.CloseViewers()
@@ -183,9 +190,14 @@ func (site *attendeeSite) serveJoin(writer http.ResponseWriter, request *http.Re
 	return nil
 }
 
-func (site *attendeeSite) chooseUploadLimit(limit config.UploadLimit) {
-	site.hasUploadChoice.Store(true)
-	site.agent.SetUploadLimit(limit)
+// chooseUploadLimit applies limit, which the user selected at timeMs, unless a later choice is in effect.
+func (site *attendeeSite) chooseUploadLimit(limit config.UploadLimit, timeMs int64) {
+	site.choiceMutex.Lock()
+	defer site.choiceMutex.Unlock()
+	if timeMs > site.choiceTimeMs || timeMs == currentChoiceTimeMs {
+		site.choiceTimeMs = timeMs
+		site.agent.SetUploadLimit(limit)
+	}
 }
 
 func (site *attendeeSite) serveSpeak(writer http.ResponseWriter, request *http.Request) error {
@@ -220,7 +232,7 @@ func (site *attendeeSite) serveSharing(writer http.ResponseWriter, request *http
 	if err := httpapi.ReadJSON(writer, request, &body); err != nil {
 		return err
 	}
-	site.chooseUploadLimit(body.UploadLimit)
+	site.chooseUploadLimit(body.UploadLimit, currentChoiceTimeMs)
 	httpapi.WriteJSON(writer, body)
 	return nil
 }

@@ -2,6 +2,8 @@ package web
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
 	"net/http"
 	"time"
 
@@ -27,6 +29,8 @@ type meetingResponse struct {
 	AgentPort       uint16    `json:"agent_port"`
 	SpeakerPort     uint16    `json:"speaker_port"`
 	ProtocolVersion int       `json:"protocol_version"`
+	// ParticipantID is equal for all links of one person in one meeting. It names what the page stores for them, and grants nothing.
+	ParticipantID string `json:"participant_id"`
 	// Region is the region that the token or the subnet map names, or empty.
 	Region   string           `json:"region"`
 	Regions  []regionResponse `json:"regions,omitempty"`
@@ -64,10 +68,11 @@ type viewerEvent struct {
 }
 
 func newMeetingResponse(current *config.Deployment, claims auth.Claims) meetingResponse {
+	digest := sha256.Sum256([]byte("meshrelay participant 1\x00" + claims.Meeting + "\x00" + claims.Subject))
 	response := meetingResponse{
 		Name: current.GetTitle(), ParticipantName: cmp.Or(claims.Name, claims.Subject), Role: claims.Role,
 		ThumbnailCount: current.Settings.Layout.ThumbnailCount, AgentPort: config.GetAgentDefaults().ListenHTTP.Port(), SpeakerPort: SpeakerAgentPort,
-		ProtocolVersion: session.ProtocolVersion,
+		ProtocolVersion: session.ProtocolVersion, ParticipantID: hex.EncodeToString(digest[:8]),
 	}
 	for _, region := range current.Regions {
 		entry := regionResponse{Name: region.Name}

@@ -8,7 +8,14 @@ import { originStorage, tabStorage } from "./storage.js";
 import { createWhepPlayer, EndpointSource } from "./whep_source.js";
 
 const uploadLimitKey = "upload_limit";
+const choiceTimeKey = "upload_limit_time_ms";
 const appliedLimitKey = "has_applied_upload_limit";
+
+/** @param {string} limit */
+function storeUploadLimit(limit) {
+  originStorage.setItem(uploadLimitKey, limit);
+  originStorage.setItem(choiceTimeKey, String(Date.now()));
+}
 
 /** @extends {EndpointSource<AgentPlayer | ReturnType<typeof createWhepPlayer>>} */
 export class AgentSource extends EndpointSource {
@@ -41,7 +48,7 @@ export class AgentSource extends EndpointSource {
    * @param {string} limit
    */
   setUploadLimit(limit) {
-    originStorage.setItem(uploadLimitKey, limit);
+    storeUploadLimit(limit);
     return postJSON("/api/sharing", { upload_limit: limit });
   }
 
@@ -60,8 +67,8 @@ export class AgentSource extends EndpointSource {
     const attempt = async () => {
       // The link has the choice on the server's page. It counts once, so that a reload undoes no later one.
       const uploadLimit = tabStorage.getItem(appliedLimitKey) ? null : linkParameters.get(uploadLimitKey);
-      if (uploadLimit) originStorage.setItem(uploadLimitKey, uploadLimit);
-      const limits = { upload_limit: uploadLimit, stored_upload_limit: originStorage.getItem(uploadLimitKey) };
+      if (uploadLimit) storeUploadLimit(uploadLimit);
+      const limits = { upload_limit: uploadLimit, stored_upload_limit: originStorage.getItem(uploadLimitKey), stored_time_ms: Number(originStorage.getItem(choiceTimeKey)) };
       hasAnswered = false;
       await postJSON("/api/join", { region: linkParameters.get("region") ?? "", is_reconnect: hasJoined, ...limits });
       tabStorage.setItem(appliedLimitKey, "true");

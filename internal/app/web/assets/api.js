@@ -6,6 +6,8 @@ const requestTimeoutMs = 10_000;
 // Servers send a keep-alive every 4 s.
 const streamTimeoutMs = 10_000;
 const alternativeServerTimeoutMs = 3000;
+// The link worker of an earlier release does not reply.
+const linkWorkerReplyTimeoutMs = 1000;
 const firstRetryDelayMs = 250;
 const maxRetryDelayMs = 4000;
 
@@ -226,4 +228,17 @@ export function useLinkWorker() {
   if (navigator.serviceWorker?.controller) return;
   registerLinkWorker();
   void navigator.serviceWorker?.ready.then(({ active }) => active?.postMessage("claim"));
+}
+
+/**
+ * Makes the link worker fetch this page's files from serverURL first. It would otherwise wait for the server that answered last, which may be hung.
+ * @param {string} serverURL
+ */
+export async function selectLinkWorkerServer(serverURL) {
+  const worker = navigator.serviceWorker?.controller;
+  if (!worker) return;
+  const { port1, port2 } = new MessageChannel();
+  worker.postMessage(serverURL, [port2]);
+  await Promise.race([new Promise((resolve) => (port1.onmessage = resolve)), sleep(linkWorkerReplyTimeoutMs)]);
+  port1.close();
 }

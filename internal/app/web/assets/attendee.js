@@ -3,6 +3,7 @@
 
 import { describeStart, formatError, getJSON, getJSONWithFailover, linkParameters, postJSON, registerLinkWorker, RequestError, retry, sleep, token, useLinkWorker } from "./api.js";
 import { AttendeeView, showEnd, showSlate } from "./attendee_view.js";
+import { selectParticipant } from "./audience_memory.js";
 import { AudiencePanel } from "./audience_panel.js";
 import { watchMeeting } from "./backup.js";
 import { bindCaptionForm } from "./caption_form.js";
@@ -28,6 +29,7 @@ const turnResend = resendTurns().catch(() => {}); // Blocked storage has no turn
  * @property {boolean} is_agent
  * @property {string} name
  * @property {string} participant_name
+ * @property {string} participant_id
  * @property {string} role
  * @property {string} region The region that the token or the subnet map names, or empty.
  * @property {import("./regions.js").Region[]} regions
@@ -47,6 +49,7 @@ const turnResend = resendTurns().catch(() => {}); // Blocked storage has no turn
  */
 function startText(meeting, findRegion) {
   const submitter = new Submitter(findRegion);
+  selectParticipant(meeting.participant_id);
   showCaptions();
   new AudiencePanel(submitter, meeting.participant_name).bindControls();
   if (meeting.role === "captioner") bindCaptionForm(submitter);

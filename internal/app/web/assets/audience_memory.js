@@ -4,14 +4,23 @@ import { token } from "./api.js";
 import { originStorage } from "./storage.js";
 import { createRandomID } from "./submitter.js";
 
-// A short part of the token's signature tells links apart, and grants nothing.
-const storageKey = `submissions_${token.slice(-10)}`;
+// Earlier releases stored the submissions of each link under a part of its signature.
+const linkKey = `submissions_${token.slice(-10)}`;
+let storageKey = linkKey;
+
+/**
+ * Selects whose submissions are used. Each sign-in gives a person another link.
+ * @param {string} participantID
+ */
+export function selectParticipant(participantID) {
+  storageKey = `submissions_${participantID}`;
+}
 
 /** @typedef {{questionIDs: string[], choices: Record<string, number>, revision: number, clientID?: string}} Submissions questionIDs has no anonymous question. */
 
 /** @returns {Submissions} */
 export function loadSubmissions() {
-  return JSON.parse(originStorage.getItem(storageKey) ?? "null") ?? { questionIDs: [], choices: {}, revision: 0 };
+  return JSON.parse(originStorage.getItem(storageKey) ?? originStorage.getItem(linkKey) ?? "null") ?? { questionIDs: [], choices: {}, revision: 0 };
 }
 
 /** @param {(submissions: Submissions) => void} update */

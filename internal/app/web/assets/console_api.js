@@ -1,6 +1,6 @@
 // The console's connection, which moves to another server when the current one fails.
 
-import { findAlternativeResponse, formatError, getJSON, getJSONWithFailover, isPermanentError, registerLinkWorker, retry, sendRequest, sleep, streamState, token } from "./api.js";
+import { findAlternativeResponse, formatError, getJSON, getJSONWithFailover, isPermanentError, registerLinkWorker, retry, selectLinkWorkerServer, sendRequest, sleep, streamState, token } from "./api.js";
 import { announceTab, reopenDelayMs, watchOtherTabs } from "./console_tabs.js";
 import { setText, setVisible } from "./dom.js";
 
@@ -107,6 +107,7 @@ async function selectServer() {
 /** @param {string} selectedURL */
 function setServer(selectedURL) {
   if (selectedURL === serverURL) return;
+  void selectLinkWorkerServer(selectedURL);
   commandController.abort();
   [serverURL, commandController] = [selectedURL, new AbortController()];
 }

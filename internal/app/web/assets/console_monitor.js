@@ -1,6 +1,6 @@
 // The console's monitor: the programme, and each speaker's picture and sound level.
 
-import { formatError, getJSONWithFailover, retry, sleep, useLinkWorker } from "./api.js";
+import { formatError, getJSONWithFailover, retry, selectLinkWorkerServer, sleep, useLinkWorker } from "./api.js";
 import { createElement, getElement, setText, setVisible } from "./dom.js";
 import { findMissingFeature } from "./frame_player.js";
 import { pingServer, selectRegion } from "./regions.js";
@@ -13,20 +13,22 @@ const meterRangeDecibels = 60;
 const probeIntervalMs = 3000;
 
 /**
- * Reports whether a server of region answers.
- * @param {import("./regions.js").Region} region
+ * Returns the URL of the first server of regions to answer, or undefined.
+ * @param {import("./regions.js").Region[]} regions
  */
-function isRegionAnswering(region) {
-  return Promise.any(region.server_urls.filter(Boolean).map((url) => pingServer(url))).then(() => true, () => false);
+function findFirstAnswer(regions) {
+  const urls = regions.flatMap((region) => region.server_urls).filter(Boolean);
+  return Promise.any(urls.map((url) => pingServer(url).then(() => url))).catch(() => undefined);
 }
 
 /**
  * Returns the producer's region if that answers, and otherwise the first one that does.
  * @param {import("./attendee.js").Meeting} meeting
+ * @param {string} lostName A region that has just failed to answer, or empty.
  */
-async function selectAnsweringRegion({ regions, region: assignedName }) {
-  const assigned = regions.find(({ name }) => name === assignedName);
-  return assigned && (await isRegionAnswering(assigned)) ? assigned : selectRegion(regions, "", true);
+async function selectAnsweringRegion({ regions, region: assignedName }, lostName) {
+  const assigned = regions.find(({ name }) => name === assignedName && name !== lostName);
+  return assigned && (await findFirstAnswer([assigned])) ? assigned : selectRegion(regions, "", true);
 }
 
 export class MonitorPanel {
@@ -35,6 +37,8 @@ export class MonitorPanel {
   #state;
   /** @type {SpeakerLink | undefined} */
   #link;
+  /** The region that the previous link has lost, until the next one starts. */
+  #lostRegionName = "";
 
   constructor() {
     useLinkWorker(); // Only this page's origin may supply the workers' scripts, also after its server has failed.
@@ -71,7 +75,8 @@ export class MonitorPanel {
     try {
       /** @type {import("./attendee.js").Meeting} */
       const meeting = (await retry(() => getJSONWithFailover("", "/api/meeting"), showError)).body;
-      const region = await selectAnsweringRegion(meeting);
+      const region = await selectAnsweringRegion(meeting, this.#lostRegionName);
+      this.#lostRegionName = "";
       if (this.#mode.value !== "silent" && link === this.#link) link.player.startSound();
       await Promise.race([link.runWorker("/assets/monitor_worker.js", region, (status) => this.#render(link, status), showError), this.#waitForRegionLoss(link, meeting, region)]);
     } catch (error) {
@@ -94,8 +99,11 @@ export class MonitorPanel {
   async #waitForRegionLoss(link, meeting, region) {
     while (link === this.#link) {
       await sleep(probeIntervalMs);
-      if (link.status?.state.state === "connected" || (await isRegionAnswering(region))) continue;
-      if (await Promise.all(meeting.regions.filter((other) => other !== region).map(isRegionAnswering)).then((answers) => answers.includes(true))) return;
+      if (link.status?.state.state === "connected" || (await findFirstAnswer([region]))) continue;
+      const serverURL = await findFirstAnswer(meeting.regions.filter((other) => other !== region));
+      if (!serverURL) continue;
+      this.#lostRegionName = region.name;
+      return selectLinkWorkerServer(serverURL);
     }
   }
 

@@ -67,8 +67,12 @@ function startWorker(serverURLs) {
   let lastOrigin;
   // The servers of a region are listed together, and fail together.
   const shuffledURLs = serverURLs.map((url) => ({ url, key: Math.random() })).sort((left, right) => left.key - right.key).map(({ url }) => url);
-  // A page that waits for its meeting asks to use the worker without a reload.
-  addEventListener("message", () => /** @type {any} */ (globalThis).clients.claim());
+  // A page names a server that answers, or, while it waits for its meeting, asks to use the worker without a reload.
+  addEventListener("message", ({ data, ports }) => {
+    if (data === "claim") return /** @type {any} */ (globalThis).clients.claim();
+    if (data === location.origin || serverURLs.includes(data)) lastOrigin = data;
+    ports[0]?.postMessage(undefined);
+  });
   addEventListener("fetch", (/** @type {Event & {request?: Request, respondWith?: (response: Promise<Response>) => void}} */ event) => {
     const { request } = event;
     if (request?.method !== "GET") return;

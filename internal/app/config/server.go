@@ -118,8 +118,9 @@ func (loaded *LoadedServer) GetDeploymentView() *deployment.Deployment {
 		view.Regions[index].Servers = slices.Clone(view.Regions[index].Servers)
 	}
 	for name, override := range loaded.ServerAddresses {
-		id, _ := loaded.Deployment.FindServer(name)
-		view.GetServer(id).IngestAddress = override
+		if id, isFound := loaded.Deployment.FindServer(name); isFound { // Otherwise it is retired.
+			view.GetServer(id).IngestAddress = override
+		}
 	}
 	return &view
 }
@@ -131,7 +132,8 @@ func (loaded *LoadedServer) validate() error {
 		return newKeyError("name", "is %q, expected the name of a server in %s", loaded.Name, loaded.DeploymentFile)
 	}
 	for _, name := range slices.Sorted(maps.Keys(loaded.ServerAddresses)) {
-		if _, isFound := loaded.Deployment.FindServer(name); !isFound || loaded.ServerAddresses[name].Port() == 0 {
+		_, isFound := loaded.Deployment.FindServer(name)
+		if !isFound && !slices.Contains(loaded.Deployment.RetiredServers, name) || loaded.ServerAddresses[name].Port() == 0 {
 			return newKeyError("server_addresses."+name, "is invalid, expected the name of a server in %s and its IP:PORT", loaded.DeploymentFile)
 		}
 	}

@@ -25,3 +25,8 @@ That disk has only the last epoch of each start, so the warning is still false i
 
 The field needs protocol version 10. It is not set for an earlier program in another region, or for one that was on air only while offline. A restarted server sets it once it has read its segments.
 `TestPageNamesALossThatLeftNothingInItsStorage` and `TestSpeakerLearnsOnlyOfAnEarlierProgramWhoseSpoolItLacks`. Since n-spool1, a loss of only off-air media gives no warning.
+
+**"Saved up to" beside the warning** still claimed everything. It now adds "but a part may be missing" while the page knows of such a loss. Both browser tests check that.
+
+**Open.** Only the servers that an earlier program reported to know of its open epoch, and regions do not exchange those reports before the seal. A program that was on air only while offline
+reported to none, so nothing differs from a first start. `TestSpeakerLearnsOfAnEarlierProgramInAnotherRegion` is marked.

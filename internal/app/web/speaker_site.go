@@ -206,6 +206,7 @@ func (site *SpeakerSite) buildEvent() speakerstate.State {
 	}
 	state.Warnings = append(state.Warnings, ingest.Warnings...)
 	if site.config.HasEarlierLoss != nil && site.config.HasEarlierLoss() {
+		state.MayLackMedia = true
 		state.Warnings = append(state.Warnings, "this computer could not store unsaved media before the speaker's last restart, so part of it may be missing from the recording")
 	}
 	return state

@@ -87,4 +87,5 @@ func TestMediaThatAClosedTabCouldNotStoreIsNamed(t *testing.T) {
 		t.Errorf("the export ended with %v, expected an exit status other than 0 and a warning about speaker 1: %s", err, output)
 	}
 	reopened.waitForText("#warnings", "the recording lacks part of it")
+	reopened.waitForText("#saved", "but a part may be missing")
 }

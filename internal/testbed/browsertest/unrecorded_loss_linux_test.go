@@ -20,8 +20,10 @@ func TestPageNamesALossThatLeftNothingInItsStorage(t *testing.T) {
 	reopened.click("#join")
 	reopened.waitUntilSavedAdvances()
 	reopened.waitForText("#warnings", "the recording may lack")
+	reopened.waitForText("#saved", "but a part may be missing")
 
 	// The first profile still has its spool.
 	browser.openPage(link, getTalkingScript(annCamera.color))
 	reopened.waitForTrue(`!document.querySelector("#warnings").textContent.includes("the recording")`)
+	reopened.checkTrue(`!document.querySelector("#saved").textContent.includes("missing")`)
 }

@@ -22,6 +22,7 @@ const savedLagWarningMs = 5000;
  * @property {boolean} [is_finished] The meeting has ended for this speaker, and the servers have everything.
  * @property {number} saved_until_ms Unix time, or 0 if unknown.
  * @property {number} saved_lag_ms
+ * @property {boolean} [may_lack_media] Media from before saved_until_ms can be lost.
  * @property {string[] | null} warnings
  * @property {{id: number, text: string}[] | null} [cues]
  * @property {boolean} [is_standby] Another tab of this browser runs the program, so this one receives no media.
@@ -78,7 +79,8 @@ export function renderState(state, isMicrophoneOn, isJoined, pageWarnings, isPre
   setText("banner", state?.view.banner ?? "");
   setVisible("producer-mute", state?.state === "connected" && state.is_muted && state.is_on_stage);
   if (state?.saved_until_ms) {
-    setPill("saved", `Saved up to ${new Date(state.saved_until_ms).toLocaleTimeString()}`, state.saved_lag_ms > savedLagWarningMs ? "warning" : "good");
+    const exception = state.may_lack_media ? ", but a part may be missing" : "";
+    setPill("saved", `Saved up to ${new Date(state.saved_until_ms).toLocaleTimeString()}${exception}`, state.saved_lag_ms > savedLagWarningMs ? "warning" : "good");
   } else {
     setPill("saved", state?.is_publishing ? "Not saved yet" : "", "warning");
   }

@@ -146,6 +146,7 @@ class SpeakerWorker {
     const warnings = failures.map(([kind]) => `this browser cannot encode your ${kind}, so nobody receives it. Try another browser`);
     void this.#lossMarker?.setValue(status.can_lose_media);
     if (!this.#lossMarker) warnings.push("this computer could not store unsaved media before an earlier page was closed, so the recording lacks part of it");
+    status.state.may_lack_media ||= !this.#lossMarker;
     Object.assign(status.state, { session_id: this.#sessionID, is_publishing: this.#publishers !== undefined, warnings: [...warnings, ...(status.state.warnings ?? [])] });
     postMessage({ speakerStatus: { ...status, isCameraStopped: this.#publishers?.video.isCameraStopped } });
     this.#stateChannel.postMessage({ ...status.state, token: this.#start.token, publisher_off_states: this.#publishers && this.#offStates });

@@ -25,7 +25,7 @@ type refreshState struct {
 // been added or changed. The owner calls it a few times a second.
 func (attendee *Attendee) TakeDeploymentRequest(now clock.Instant) bool {
 	cells := &attendee.connection.cells
-	if attendee.isStopped() || attendee.isFollowingAssignment() && !attendee.hasOutdatedFallbackRegion() {
+	if attendee.isStopped() || attendee.isFollowingAssignment() && !attendee.hasOutdatedFallbackRegion() && !attendee.hasOnlyIsolatedServer() {
 		cells.refresh = refreshState{}
 		return false
 	}
@@ -41,6 +41,14 @@ func (attendee *Attendee) TakeDeploymentRequest(now clock.Instant) bool {
 func (attendee *Attendee) hasOutdatedFallbackRegion() bool {
 	primary := attendee.connection.primary
 	return primary.isEstablished() && primary.lastStatus != 0 && primary.fallbackDigest != attendee.connection.cells.fallbackDigest
+}
+
+// hasOnlyIsolatedServer reports whether the attendee's only session is to a server that reaches no other region. It may be retired,
+// which only those regions can tell.
+func (attendee *Attendee) hasOnlyIsolatedServer() bool {
+	connection := &attendee.connection
+	return len(attendee.config.Deployment.Regions) > 1 && connection.primary.isEstablished() && connection.primary.health == wire.Isolated &&
+		!connection.backup.isEstablished()
 }
 
 // isFollowingAssignment reports whether the attendee knows its assigned servers, and has the sessions that it should have.

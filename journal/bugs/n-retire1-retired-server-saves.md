@@ -44,4 +44,15 @@ that had not reopened yet, and kept its attendees. So they also fetch if their p
 An attendee that lost all its other servers before it had learned stayed on the retired one, since it took the first answer. If that answer changes nothing, an agent now asks another region too,
 and takes its deployment only if that has retired a server of the answer. `TestAttendeeWithOnlyARetiredServerLearnsOfThatFromAnotherRegion` shows it. It costs a second request.
 
-**Limit.** A page asks only its own region and its fallback region. A speaker learns at its next fetch, within 10 s, or 20 s in a deployment of one region. No test shows those.
+**Pages** now do the same: `/api/peer` names the other regions' servers. On real servers the attendee's page still never asked, because it followed the assignment of the retired server, which was isolated and had no speaker.
+So an attendee whose only session is to an isolated server also asks, with the usual backoff, unless the deployment has one region. `TestPagesWithOnlyARetiredServerLearnOfThatFromAnotherRegion`.
+
+**Limit.** A speaker learns at its next fetch, within 10 s, or 20 s in a deployment of one region.
+
+## A refused reload
+
+**Found by** a developer (a model), with that test.
+
+**Symptom.** A server whose `server_addresses` named the retired server refused the reload, so the retirement had no effect there, and it would not have started again.
+
+**Fix.** An entry for one of `retired_servers` is ignored. `TestServerAddressOfARetiredServerIsIgnored`.

@@ -20,6 +20,8 @@ type peerResponse struct {
 	// ServerNames has the servers of Config. A page ignores a later response that has one of RetiredServers.
 	ServerNames    []string `json:"server_names"`
 	RetiredServers []string `json:"retired_servers,omitempty"`
+	// OtherRegionURLs has the servers of the other regions, which know of a retirement that this server does not.
+	OtherRegionURLs []string `json:"other_region_urls,omitempty"`
 	// SpoolName names a speaker's directory in the browser's storage.
 	SpoolName string `json:"spool_name,omitempty"`
 }
@@ -40,9 +42,12 @@ func (site *serverSite) servePeer(writer http.ResponseWriter, request *http.Requ
 	}
 	response := peerResponse{ModuleURL: bundle.GetModulePath(), RuntimeURL: bundle.GetRuntimePath(), Config: string(encoded)}
 	response.RetiredServers = site.Deployment.RetiredServers
-	for _, region := range site.Deployment.Regions {
+	for regionIndex, region := range site.Deployment.Regions {
 		for _, server := range region.IterateServers() {
 			response.ServerNames = append(response.ServerNames, server.Name)
+			if regionIndex != index && server.URL != "" {
+				response.OtherRegionURLs = append(response.OtherRegionURLs, server.URL)
+			}
 		}
 	}
 	if claims.Role == auth.Speaker || request.URL.Query().Has("monitor") {

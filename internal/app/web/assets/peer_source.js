@@ -7,7 +7,7 @@ import { FramePlayer } from "./frame_player.js";
 import { liveText } from "./live_text.js";
 import { hostPeerLinks } from "./peer_links.js";
 import { shuffleServers } from "./regions.js";
-import { acceptServerList } from "./retired_servers.js";
+import { acceptServerList, findRetirement } from "./retired_servers.js";
 
 const workerPath = "/assets/peer_worker.js";
 // This time spans a key frame interval.
@@ -41,6 +41,8 @@ export class PeerSource {
   #configRequestCount = 0;
   /** @type {string[]} The region's servers at the start. The page may contact no other. */
   #serverURLs = [];
+  /** @type {import("./retired_servers.js").ServerList} The one that the core has. */
+  #serverList = { config: "" };
 
   /**
    * Downloads the scripts, so that watch needs nothing more from this page's server.
@@ -124,7 +126,7 @@ export class PeerSource {
     this.#regionName = region.name;
     const noteFailure = () => (this.interruption = "The server does not answer. This page tries again by itself.");
     const { response, worker, failure } = await retry(() => loadWorker(region, () => this.#unusedWorkers.pop() ?? createWorker(workerPath)), noteFailure, signal);
-    this.#worker = worker;
+    [this.#worker, this.#serverList] = [worker, response];
     this.#serverURLs = shuffleServers(region).filter(Boolean);
     if (failure !== undefined || signal.aborted) throw new Error(failure);
     worker.onerror = ({ message }) => handleEvent({ failure: message });
@@ -141,8 +143,20 @@ export class PeerSource {
       const response = await getJSON(serverURL + getPeerPath(this.#regionName)).catch(() => undefined);
       if (!response || !acceptServerList(response)) continue;
       if (serverURL) this.#serverURLs = [...this.#serverURLs.filter((other) => other !== serverURL), serverURL];
-      return this.#sendCommand({ config: response.config });
+      const hasChanged = response.config !== this.#serverList.config;
+      this.#setServerList(response);
+      if (hasChanged) return;
+      break;
     }
+    // The only server that answers may be a retired one.
+    const later = await findRetirement(this.#serverList, getPeerPath(this.#regionName));
+    if (later) this.#setServerList(later);
+  }
+
+  /** @param {import("./retired_servers.js").ServerList} serverList */
+  #setServerList(serverList) {
+    this.#serverList = serverList;
+    this.#sendCommand({ config: serverList.config });
   }
 
   /** @param {unknown} cause */

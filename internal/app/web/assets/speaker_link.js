@@ -3,7 +3,7 @@
 import { findAlternativeResponse, retry, sleep, token } from "./api.js";
 import { createWorker, getPeerPath, loadWorker } from "./core_loading.js";
 import { FramePlayer } from "./frame_player.js";
-import { acceptServerList } from "./retired_servers.js";
+import { acceptServerList, findRetirement } from "./retired_servers.js";
 
 // speakerwire.MaxThumbnailCount.
 const thumbnailCount = 24;
@@ -46,20 +46,28 @@ export class SpeakerLink {
       worker.onmessage = (/** @type {MessageEvent<import("./speaker_worker.js").SpeakerEvent>} */ { data }) => {
         if (data.speakerStatus) handleStatus((this.status = data.speakerStatus));
       };
-      void this.#refreshConfig(region);
+      void this.#refreshConfig(region, response);
     }).finally(() => this.close());
   }
 
-  /** @param {import("./regions.js").Region} region */
-  async #refreshConfig(region) {
+  /**
+   * @param {import("./regions.js").Region} region
+   * @param {import("./retired_servers.js").ServerList} current
+   */
+  async #refreshConfig(region, current) {
+    const applyServerList = (/** @type {import("./retired_servers.js").ServerList | undefined} */ serverList) => {
+      if (!serverList || !this.resendRequest) return;
+      this.resendRequest.config = (current = serverList).config;
+      this.worker?.postMessage({ config: serverList.config });
+    };
     for (let waitedMs = urgentRefreshIntervalMs; this.worker; waitedMs += urgentRefreshIntervalMs) {
       await sleep(urgentRefreshIntervalMs);
       if (!this.status?.lacks_server && waitedMs < refreshIntervalMs) continue;
       waitedMs = 0;
       const response = await findAlternativeResponse(region.server_urls.filter(Boolean), getPeerPath(region.name), acceptServerList);
-      if (!response || !this.resendRequest) continue;
-      this.resendRequest.config = response.body.config;
-      this.worker?.postMessage({ config: response.body.config });
+      applyServerList(response?.body);
+      // The only server that answers may be a retired one. A hung region must not delay the next request to this one.
+      if (this.status?.lacks_server) void findRetirement(current, getPeerPath(region.name)).then(applyServerList);
     }
   }
 

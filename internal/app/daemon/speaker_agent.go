@@ -146,7 +146,7 @@ func (agent *SpeakerAgent) Stop() {
 	}
 	agent.pages.AnnounceStop()
 	agent.site.closeSite()
-	if !waitUntil(saveTimeout, func() bool { return agent.Ingest.GetStatus().IsDrained }) {
+	if !waitUntil(saveTimeout, func() bool { return agent.Ingest.GetStatus().IsDrained }) && !agent.Ingest.FlushHeldFrames() {
 		agent.logger.Warn("the encoder was ahead of the clock, so its last frames are not published", "timeout", saveTimeout)
 	}
 	agent.stopReporting()

@@ -332,6 +332,13 @@ func (ingest *Ingest) publishHeldFrames() (isDone bool) {
 	return isDone
 }
 
+// FlushHeldFrames is rtpinput.Receiver.FlushHeldFrames. All sessions must have ended.
+func (ingest *Ingest) FlushHeldFrames() (isWhole bool) {
+	ingest.mutex.Lock()
+	defer ingest.mutex.Unlock()
+	return ingest.receiver.FlushHeldFrames(ingest.gateway.config.ReadClock())
+}
+
 func (ingest *Ingest) setSourceConnected(isConnected bool) {
 	if ingest.config.SetSourceConnected != nil {
 		ingest.config.SetSourceConnected(isConnected)

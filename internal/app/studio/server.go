@@ -88,7 +88,7 @@ func (server *Server) DescribeInputs() (lines []string) {
 	return lines
 }
 
-// Stop closes the listeners and the connections, and waits for the transcoders.
+// Stop closes the listeners and the connections, and waits up to stopTimeout until the transcoders have converted what has arrived.
 func (server *Server) Stop() {
 	server.cancel()
 	server.tasks.Wait()

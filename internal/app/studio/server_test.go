@@ -168,6 +168,8 @@ func (test *testServer) openConnection() *testConnection {
 				select {
 				case <-ctx.Done():
 					return nil
+				case <-test.t.Context().Done():
+					return nil
 				case packet, isOpen := <-connection.packets:
 					if !isOpen {
 						return nil

@@ -9,6 +9,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
+
+	"example.com/meshrelay/internal/base/clock/timeutil"
 )
 
 // The reader runs ahead of the transcoders by up to maxQueuedBytes, and by queueLength packets of a track, so that a slow
@@ -17,6 +19,9 @@ const maxQueuedBytes, queueLength = 4 * maxPayloadBytes, 4096
 
 // terminatorTimeout is the pause after which a picture gets its inputPacket.terminator.
 const terminatorTimeout = 150 * time.Millisecond
+
+// stopTimeout is for how long a stream that the server has stopped goes on converting what it has received.
+const stopTimeout = 10 * time.Second
 
 // packetSource passes the packets of a connection to handlePacket, until the connection ends or that fails. transportDelay is
 // how long the protocol has held packet back. Any other error names the reason why the stream is unsupported.
@@ -32,14 +37,23 @@ type stream struct {
 }
 
 // publishStream publishes the packets of readPackets, until connection ends or another publisher replaces it, and closes connection.
+// The end of ctx closes connection too.
 func (server *Server) publishStream(ctx context.Context, inputFormat string, connection io.Closer, readPackets packetSource) {
 	server.Logger.Info("encoder connected", "format", inputFormat)
-	ctx, cancel := context.WithCancel(ctx)
+	conversionCtx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
+	cancelStop := context.AfterFunc(ctx, func() {
+		go func() { _ = connection.Close() }() // It can wait for the buffer of the transport, and nothing was written.
+		if timeutil.SleepUnlessDone(conversionCtx, stopTimeout) {
+			server.Logger.Warn("the conversion was behind the encoder, so its last frames are not published", "timeout", stopTimeout)
+			cancel()
+		}
+	})
+	defer cancelStop()
 	line := &timeline{connectTime: server.Ingest.ReadClock()}
 	publisher := &framePublisher{publisher: server.Ingest.NewLocalPublisher(), timeline: line, logger: server.Logger, readClock: server.Ingest.ReadClock, endStream: cancel}
 	current := &stream{server: server, timeline: line, publisher: publisher, queuedBytes: semaphore.NewWeighted(maxQueuedBytes)}
-	if err := current.convertPackets(ctx, connection, readPackets); err != nil && ctx.Err() == nil {
+	if err := current.convertPackets(conversionCtx, connection, readPackets); err != nil && cmp.Or(ctx.Err(), conversionCtx.Err()) == nil {
 		server.Ingest.NoteRefusal(fmt.Errorf("the encoder's stream is unsupported: %w", err))
 	}
 	publisher.publisher.Close()

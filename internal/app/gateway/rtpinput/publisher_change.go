@@ -31,6 +31,16 @@ func (pacer *pacer) startPublisher(now clock.Instant, publisher Publisher) {
 	pacer.isFile, pacer.standing.previousEnd = publisher.IsFile, max(slices.Max(pacer.lastTimes[:]), pacer.startTime)
 }
 
+// FlushHeldFrames passes the frames of an ended session that are ahead of the clock to the recording at once.
+// It reports whether all were within maxReplacedBacklog.
+func (receiver *Receiver) FlushHeldFrames(now clock.Instant) (isWhole bool) {
+	receiver.PublishHeldFrames(now)
+	receiver.pacer.finishFirstBurst(now)
+	isWhole = slices.Max(receiver.pacer.lastTimes[:]).Sub(now) <= maxReplacedBacklog
+	receiver.pacer.endEpoch(now)
+	return isWhole
+}
+
 // endEpoch passes the held frames to the recording at once. Later frames may overlap them.
 func (pacer *pacer) endEpoch(now clock.Instant) {
 	if !pacer.isFile {

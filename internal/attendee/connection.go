@@ -59,6 +59,7 @@ type connection struct {
 	search         regionSearch
 	serverSearch   serverSearch
 	homeSearch     homeSearch
+	signers        signerFilter
 }
 
 func (connection *connection) canDialStream(now clock.Instant) bool {
@@ -91,6 +92,7 @@ func (attendee *Attendee) dialCell() {
 func (attendee *Attendee) closeServers() {
 	attendee.dropServer(attendee.connection.backup)
 	attendee.dropServer(attendee.connection.primary)
+	attendee.connection.signers = signerFilter{}
 }
 
 func (attendee *Attendee) resetLinks() {

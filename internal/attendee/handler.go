@@ -8,7 +8,6 @@ import (
 	"example.com/meshrelay/internal/base/node"
 	"example.com/meshrelay/internal/link/peerlink"
 	"example.com/meshrelay/internal/link/session"
-	"example.com/meshrelay/internal/protocol/deployment"
 	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/protocol/store"
 	"example.com/meshrelay/internal/protocol/wire"
@@ -90,20 +89,6 @@ func (handler eventHandler) ReportFault(fault wire.Fault) {
 
 func (handler eventHandler) IsChangingPicture() bool { return handler.playout.IsChangingPicture() }
 
-// AcceptsSigner follows the primary, or the backup until the primary has answered. Once that server is silent, the neighbors' media
-// must show where to move.
-func (handler eventHandler) AcceptsSigner(index uint8) bool {
-	connection := &handler.connection
-	link := connection.primary
-	if !link.isEstablished() || link.lastStatus == 0 && link.uninformedServers == 0 {
-		link = connection.backup
-	}
-	if !link.isEstablished() || !deployment.ServerSet(link.uninformedServers).Contains(index) {
-		return true
-	}
-	return connection.suspectSince != 0 && handler.now.Sub(max(connection.lastContact, link.supplier.Link.LastReceive)) >= failoverDelay
-}
-
 func (handler eventHandler) HandleControl(from *mesh.Supplier, messageType wire.Type, body []byte) error {
 	if messageType == wire.TimelineType {
 		return wire.Dispatch(body, wire.ParseTimeline, func(timeline wire.Timeline) { handler.handleTimeline(from, timeline) })
@@ -124,7 +109,7 @@ func (handler eventHandler) HandleControl(from *mesh.Supplier, messageType wire.
 	case wire.HealthType:
 		return wire.Dispatch(body, wire.ParseHealth, func(health wire.Health) { link.health = health })
 	case wire.UninformedServersType:
-		return wire.Dispatch(body, wire.ParseUninformedServers, func(servers wire.UninformedServers) { link.uninformedServers = servers })
+		return wire.Dispatch(body, wire.ParseUninformedServers, func(servers wire.UninformedServers) { handler.handleUninformedServers(link, servers) })
 	case wire.DirectiveType:
 		return wire.Dispatch(body, wire.ParseDirective, func(directive wire.Directive) { handler.handleDirective(link, &directive) })
 	case wire.TrainResultType:

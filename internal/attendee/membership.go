@@ -166,7 +166,7 @@ func (attendee *Attendee) sendReport() {
 func (attendee *Attendee) handleStatus(link *serverLink, status wire.Status) {
 	connection := &attendee.connection
 	link.isDraining, link.isShort, link.health = status.Standing == wire.DrainingStanding, status.IsShort, status.Health
-	link.uninformedServers = status.UninformedServers
+	attendee.handleUninformedServers(link, status.UninformedServers)
 	if status.Standing == wire.RemovedStanding {
 		attendee.stopWithRefusal("a producer has removed this participant from the meeting")
 		return

@@ -40,7 +40,6 @@ type serverLink struct {
 	isShort, isGrowing bool
 	isDraining         bool
 	health             wire.Health
-	uninformedServers  wire.UninformedServers
 	// fallbackDigest is from the last wire.Status that it has sent as the primary.
 	fallbackDigest uint16
 	// isHomeUnreachable is from that wire.Status too.

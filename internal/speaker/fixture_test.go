@@ -14,6 +14,7 @@ import (
 	"example.com/meshrelay/internal/base/suite"
 	"example.com/meshrelay/internal/link/session"
 	"example.com/meshrelay/internal/protocol/auth"
+	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/deployment"
 	"example.com/meshrelay/internal/protocol/livechunk"
 	"example.com/meshrelay/internal/protocol/media"
@@ -70,7 +71,8 @@ type stubServer struct {
 	clockEpochs map[media.Epoch]bool
 	epochLinks  []epochlog.Link
 	// otherEpoch is 0, or that of another running program.
-	otherEpoch media.Epoch
+	otherEpoch   media.Epoch
+	restrictions []control.Restriction
 }
 
 // port is the node.Network of one address.
@@ -118,7 +120,7 @@ func (server *stubServer) HandleMessage(now clock.Instant, link *session.Session
 	}
 	feedback := speakerwire.Feedback{
 		Receipts: server.receipts, SendTime: now, MinGeneration: 1, HighestEpoch: server.ping.Epoch,
-		Stage: server.stage, ControlVersion: server.version,
+		Stage: server.stage, ControlVersion: server.version, Restrictions: server.restrictions,
 	}
 	if server.otherEpoch > feedback.HighestEpoch {
 		feedback.HighestEpoch, feedback.IsHighestEpochRunning = server.otherEpoch, true

@@ -14,9 +14,18 @@ type numberedFrame struct {
 	isLive, isKey bool
 }
 
+// getQueueTime returns when frame may enter the live queue. An on-air frame waits while a restriction is undecided, until it is too late.
+func (speaker *Speaker) getQueueTime(kind media.Kind, frame *numberedFrame) clock.Instant {
+	queueTime := frame.liveTime
+	if frame.mark == media.OnAir && speaker.stage.restrictions.isUndecided(kind) {
+		queueTime = queueTime.Add(maxQueueAge)
+	}
+	return max(queueTime, speaker.spool.GetEarliestSendTime())
+}
+
 // scheduleFrame passes frame to the live queue at its live time, after the earlier frames of kind.
 func (speaker *Speaker) scheduleFrame(now clock.Instant, kind media.Kind, frame numberedFrame) {
-	if stream := &speaker.streams[kind]; max(frame.liveTime, speaker.spool.GetEarliestSendTime()) > now || len(stream.delayedFrames) > 0 {
+	if stream := &speaker.streams[kind]; speaker.getQueueTime(kind, &frame) > now || len(stream.delayedFrames) > 0 {
 		stream.delayedFrames = append(stream.delayedFrames, frame)
 		return
 	}
@@ -39,7 +48,7 @@ func (speaker *Speaker) queueFrame(kind media.Kind, frame numberedFrame) {
 // queueDueFrames skips the frames that a restriction, a new epoch or a stall of this process has outdated during their delay.
 func (speaker *Speaker) queueDueFrames(now clock.Instant, kind media.Kind) {
 	stream := &speaker.streams[kind]
-	for len(stream.delayedFrames) > 0 && max(stream.delayedFrames[0].liveTime, speaker.spool.GetEarliestSendTime()) <= now {
+	for len(stream.delayedFrames) > 0 && speaker.getQueueTime(kind, &stream.delayedFrames[0]) <= now {
 		frame := stream.delayedFrames[0]
 		stream.delayedFrames[0], stream.delayedFrames = numberedFrame{}, stream.delayedFrames[1:]
 		frame.isLive = frame.isLive && speaker.stage.gate.GetMark(kind, frame.sourceTime) <= frame.mark &&
@@ -53,10 +62,10 @@ func (speaker *Speaker) getNextLiveTime() clock.Instant {
 	liveTime := clock.Never
 	for kind := range speaker.streams {
 		if frames := speaker.streams[kind].delayedFrames; len(frames) > 0 {
-			liveTime = min(liveTime, frames[0].liveTime)
+			liveTime = min(liveTime, speaker.getQueueTime(media.Kind(kind), &frames[0]))
 		}
 	}
-	return max(liveTime, speaker.spool.GetEarliestSendTime())
+	return liveTime
 }
 
 // skipDelayedFrames leaves the delayed frames to the recording.

@@ -113,8 +113,12 @@ func (speaker *Speaker) handleCue(now clock.Instant, link *serverLink, body []by
 
 func (speaker *Speaker) handleFeedback(now clock.Instant, link *serverLink, body []byte) error {
 	feedback, err := speakerwire.ParseFeedback(body)
-	if err != nil || !speaker.applyReceipts(now, link, &feedback) && !feedback.IsRemoved {
+	if err != nil {
 		return err
+	}
+	if !speaker.applyReceipts(now, link, &feedback) && !feedback.IsRemoved {
+		speaker.applyNewRestrictions(now, link, &feedback)
+		return nil
 	}
 	speaker.stage.restrictions.addFeedback(&link.feedback, &feedback, !speaker.isFallback(link))
 	link.feedback, link.feedbackTime, link.nextDialTime = feedback, now, now.Add(responseTimeout)

@@ -6,6 +6,7 @@ import (
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/livechunk"
+	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/protocol/wire/speakerwire"
 )
 
@@ -61,9 +62,13 @@ func (set *restrictionSet) addFeedback(previous, feedback *speakerwire.Feedback,
 
 // addStored adds a restriction of the previous start, unless a server has reported it already.
 func (set *restrictionSet) addStored(stored heldRestriction) {
-	if !set.liftedIDs[stored.ID] && !slices.ContainsFunc(set.held, func(held heldRestriction) bool { return held.ID == stored.ID }) {
+	if set.isUnknown(stored.ID) {
 		set.held = append(set.held, stored)
 	}
+}
+
+func (set *restrictionSet) isUnknown(id control.EntryID) bool {
+	return !set.liftedIDs[id] && !slices.ContainsFunc(set.held, func(held heldRestriction) bool { return held.ID == id })
 }
 
 func (set *restrictionSet) liftRestriction(id control.EntryID) {
@@ -91,9 +96,20 @@ func (set *restrictionSet) restrictState(longest *speakerwire.Feedback) livechun
 	return state
 }
 
-// getPingIDs returns the restrictions whose status the servers must report.
+// listPinged returns the restrictions whose status the servers must report.
+func (set *restrictionSet) listPinged() []heldRestriction {
+	return set.held[max(len(set.held)-speakerwire.MaxRestrictionIDCount, 0):]
+}
+
+// isUndecided reports whether kind awaits the answer of the longest log about a restriction from a shorter one.
+func (set *restrictionSet) isUndecided(kind media.Kind) bool {
+	return slices.ContainsFunc(set.listPinged(), func(held heldRestriction) bool {
+		return !held.isApplied && (kind == media.Audio || held.Status != control.RestrictionMutes)
+	})
+}
+
 func (set *restrictionSet) getPingIDs() (ids []control.EntryID) {
-	for _, held := range set.held[max(len(set.held)-speakerwire.MaxRestrictionIDCount, 0):] {
+	for _, held := range set.listPinged() {
 		ids = append(ids, held.ID)
 	}
 	return ids
@@ -102,6 +118,19 @@ func (set *restrictionSet) getPingIDs() (ids []control.EntryID) {
 // needsFallbackRegion reports whether only the fallback region can lift a restriction.
 func (set *restrictionSet) needsFallbackRegion() bool {
 	return slices.ContainsFunc(set.held, func(held heldRestriction) bool { return !held.isInOwnRegion })
+}
+
+// applyNewRestrictions takes a feedback that acknowledges no new packet, as after a pause of the server. It does not show that the
+// link works and can be outdated, so it counts only if it has an unknown restriction.
+func (speaker *Speaker) applyNewRestrictions(now clock.Instant, link *serverLink, feedback *speakerwire.Feedback) {
+	set := &speaker.stage.restrictions
+	isNew := func(restriction control.Restriction) bool {
+		return restriction.Status.IsInEffect() && set.isUnknown(restriction.ID)
+	}
+	if speaker.stage.isKnown && slices.ContainsFunc(feedback.Restrictions, isNew) {
+		set.addFeedback(&speakerwire.Feedback{}, feedback, !speaker.isFallback(link))
+		speaker.updateStage(now, feedback)
+	}
 }
 
 // dropLostRestrictions ends each restriction that no responsive server has, if all servers respond or a producer has since moved the speaker

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/base/clock"
+	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/livechunk"
 	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/protocol/wire/speakerwire"
@@ -87,17 +88,24 @@ func (stage *stage) wasDelayedFromAir(frame *media.Frame) bool {
 }
 
 // updateStage adopts the state of the responsive server with the longest control log, since a server that is cut off
-// from the others still answers. Among logs of equal length, the highest mark wins. The restrictions of other logs apply too.
-// latest has just arrived.
+// from the others still answers. Among logs of equal length, the highest mark wins. The restrictions of other logs apply too,
+// and so does their start of the meeting, which no command reverts. latest has just arrived.
 func (speaker *Speaker) updateStage(now clock.Instant, latest *speakerwire.Feedback) {
+	isLive := latest.Stage.Phase == control.Live
 	for _, link := range speaker.links {
-		if link.isResponsive(now) && takesPrecedence(&link.feedback, latest) {
+		if !link.isResponsive(now) {
+			continue
+		}
+		if isLive = isLive || link.feedback.Stage.Phase == control.Live; takesPrecedence(&link.feedback, latest) {
 			latest = &link.feedback
 		}
 	}
 	stage := &speaker.stage
 	speaker.dropLostRestrictions(now)
 	state := stage.restrictions.restrictState(latest)
+	if isLive && state.Phase == control.Waiting {
+		state.Phase = control.Live
+	}
 	if !stage.isKnown {
 		stage.firstFeedbackTime = now
 		onStageTime := now.Add(-time.Duration(latest.OnStageMilliseconds) * time.Millisecond)

@@ -32,7 +32,7 @@ The set also has siblings that it does not reach. Without a pending command noth
 **Cost.** A new message, so the protocol version is 10. With a fallback region, each such command costs one small packet per attendee. If it falls into a move, attendees ask their server for manifests for up to a second.
 
 **What remains.** The message takes one delay to arrive, and if it is lost the next `Status` follows within a second, or three in a conserving cell. That matters only while neighbors use different regions:
-2 of 1,800 seeds play one or two frames. Dropping what is already stored would need the signer of each chunk. `TestAttendeePlaysNothingWhileTheNoticeOfAnEndIsInTransit` is marked.
+2 of 1,800 seeds play one or two frames. [A later fix](n-outage2-media-from-before-the-notice.md) drops what is already stored.
 
 ## A removed speaker moved to the fallback region
 

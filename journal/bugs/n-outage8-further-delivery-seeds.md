@@ -33,10 +33,9 @@
 **Open.** A supplier that reaches no server cannot be told. A server that has restarted does not know that the removal is recent, and cutting its wait short for any removal would break the links of every recovery.
 In seed 8000804 the removed attendee played for 13.5 s. `TestSupplierDropsARemovedAttendeeInTimeAfterARestartOfAllServers` is marked.
 
-## n-outage8: a speaker obeys a shorter log one round trip late
+## n-outage8
 
-**Open.** In seed 7200301 a speaker follows its cut-off fallback region, and then hears of a move backstage from its own. It first asks the longer log whether that has lifted the move, and airs for 0.2 s meanwhile.
-Obeying at once would mark on-air frames whenever a stale server answers, and those are lost to the export. No fix was built. `TestSpeakerObeysAShorterLogAtOnce` is marked.
+Seed 7200301 is [fixed](n-outage8-two-regions-with-equal-logs.md).
 
 ## Not fixed in the checker
 

@@ -29,8 +29,8 @@ type Listener interface {
 	ReportFault(fault wire.Fault)
 	// IsChangingPicture reports whether the player still shows the picture of the previous level.
 	IsChangingPicture() bool
-	// AcceptsSigner reports whether manifests of the server at index in Config.Servers may be played and forwarded.
-	AcceptsSigner(index uint8) bool
+	// AcceptsManifest reports whether a manifest may be played and forwarded. signer is an index of Config.Servers, and start its Start in local time.
+	AcceptsManifest(signer uint8, start clock.Instant) bool
 	// HandleControl processes a message from a server that is not the mesh's, and a neighbor's wire.Timeline.
 	HandleControl(from *Supplier, messageType wire.Type, body []byte) error
 }

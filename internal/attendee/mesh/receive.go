@@ -68,7 +68,7 @@ func (receiver *mediaReceiver) receiveManifest(from *Supplier, message wire.Mani
 			receiver.rejectCorruption(from)
 			return
 		}
-		if !receiver.config.Listener.AcceptsSigner(receiver.signerBase + parsed.Signer) {
+		if !receiver.config.Listener.AcceptsManifest(receiver.signerBase+parsed.Signer, receiver.region.ToLocalTime(parsed.Start)) {
 			return
 		}
 		receiver.acceptManifest(from, parsed, encoded)
@@ -92,6 +92,7 @@ func (receiver *mediaReceiver) hasValidSignature(signer uint8, encoded []byte) b
 func (receiver *mediaReceiver) acceptManifest(from *Supplier, parsed *manifest.Manifest, encoded []byte) {
 	receiver.downlink.costs.addManifest(receiver.regionNow, parsed, len(encoded)+peerlink.PacketOverheadBytes)
 	record, isUseful := receiver.store.AddManifest(receiver.regionNow, parsed, encoded, receiver.noteAnnouncement)
+	record.SignerBase = receiver.signerBase
 	if parsed.End == receiver.store.Coverage.NewestEnd {
 		receiver.manifestInterval, receiver.signer = parsed.GetNextInterval(), receiver.signerBase+parsed.Signer
 		if parsed.IsIdle {

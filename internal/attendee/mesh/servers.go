@@ -6,6 +6,7 @@ import (
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/protocol/deployment"
 	"example.com/meshrelay/internal/protocol/media/stripe"
+	"example.com/meshrelay/internal/protocol/store"
 )
 
 // SetServers replaces Config.Servers, whose keys verify the manifests.
@@ -22,6 +23,18 @@ func (mesh *Mesh) IsHeardOnLAN(server *Supplier) bool {
 // its manifests cover times for which they do not list every chunk.
 func (mesh *Mesh) DistrustRecentManifests() {
 	mesh.table.distrustEnd = mesh.now.Add(demandRetryInterval)
+}
+
+// DiscardRejectedMedia discards the unplayed media from the first held manifest that Listener.AcceptsManifest now rejects. The server is
+// asked for its own manifests of that time.
+func (mesh *Mesh) DiscardRejectedMedia() {
+	playedEnd := mesh.regionNow.Add(-mesh.playoutDelay)
+	if start, isFound := mesh.store.FindEarliestStart(playedEnd, func(record *store.Record) bool {
+		return !mesh.config.Listener.AcceptsManifest(record.SignerBase+record.Signer, mesh.region.ToLocalTime(record.Start))
+	}); isFound {
+		mesh.store.DiscardAfter(max(start, playedEnd))
+		mesh.manifests.rescuedEnd = 0
+	}
 }
 
 // SetServer selects the server for planned stripes, leases and rescues. It may be nil.

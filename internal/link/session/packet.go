@@ -64,6 +64,14 @@ func PeekPlaintext(packet []byte) (plaintext []byte, isTransport bool) {
 	return packet[transportHeaderBytes : len(packet)-tagBytes], true
 }
 
+// PeekCounter returns the counter of a transport packet, which is not encrypted.
+func PeekCounter(packet []byte) (counter uint32, isTransport bool) {
+	if _, isTransport = PeekPlaintext(packet); !isTransport {
+		return 0, false
+	}
+	return binary.BigEndian.Uint32(packet[transportHeaderBytes-4:]), true
+}
+
 // appendHeader appends the type and the session index that most control packets start with.
 func appendHeader(buffer []byte, packetType byte, index uint32) []byte {
 	return binary.BigEndian.AppendUint32(append(buffer, packetType), index)

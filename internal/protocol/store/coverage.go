@@ -52,6 +52,16 @@ func (coverage *Coverage) addInterval(start, end clock.Instant) (isNew bool) {
 	return isNew
 }
 
+// reopenAfter makes the times after limit, up to NewestEnd, one gap.
+func (coverage *Coverage) reopenAfter(limit clock.Instant) {
+	if first := slices.IndexFunc(coverage.Gaps, func(gap Gap) bool { return gap.End >= limit }); first >= 0 {
+		limit, coverage.Gaps = min(limit, coverage.Gaps[first].Start), coverage.Gaps[:first]
+	}
+	if limit < coverage.NewestEnd {
+		coverage.Gaps = append(coverage.Gaps, Gap{Start: limit, End: coverage.NewestEnd})
+	}
+}
+
 // DropBefore discards the times before limit.
 func (coverage *Coverage) DropBefore(limit clock.Instant) {
 	coverage.NewestEnd = max(coverage.NewestEnd, limit)

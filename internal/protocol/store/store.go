@@ -46,6 +46,8 @@ type Record struct {
 	// Serial counts the manifests that this store has added.
 	Serial uint32
 	Signer uint8
+	// SignerBase is for the owner: the index of the first server of the signer's region.
+	SignerBase uint8
 }
 
 // GetItem returns the item that names the record.
@@ -176,6 +178,35 @@ func (store *Store) IterateChunks(stripes stripe.Mask, since clock.Instant) iter
 			}
 		}
 	}
+}
+
+// FindEarliestStart returns the earliest Start of the held manifests and excerpts that end after since and match.
+func (store *Store) FindEarliestStart(since clock.Instant, isMatch func(record *Record) bool) (start clock.Instant, isFound bool) {
+	start = clock.Never
+	for index := range store.records {
+		if record := &store.records[index]; record.End != 0 && record.End > since && isMatch(record) {
+			start = min(start, record.Start)
+		}
+	}
+	return start, start != clock.Never
+}
+
+// DiscardAfter removes the manifests that end after limit and the chunks that they have announced. Their time counts as missing.
+func (store *Store) DiscardAfter(limit clock.Instant) {
+	for index := range store.records {
+		if store.records[index].End > limit {
+			store.records[index] = Record{}
+		}
+	}
+	for index := range store.Tracks {
+		track := &store.Tracks[index]
+		for counter := track.First; counter != track.End; counter++ {
+			if entry := track.getSlot(counter); entry.AnnounceTime > limit {
+				*entry = Entry{}
+			}
+		}
+	}
+	store.Coverage.reopenAfter(limit)
 }
 
 // ExpireMedia drops what is too old to be played or requested.

@@ -43,12 +43,24 @@ func TestSupplierDropsARemovedAttendeeInTimeAfterARestartOfAllServers(t *testing
 // An attendee in the fallback region has a neighbor at home, and the notice of the end has not arrived yet.
 func TestAttendeePlaysNothingWhileTheNoticeOfAnEndIsInTransit(t *testing.T) {
 	t.Parallel()
-	checkSeedsPass(knownbug.ExpectFailure(t, "n-outage2", `problems\n  off_air_played: count is [1-3]; .* the attendee's server knew .* end_meeting at 4[02]s\nexpected none$`), 7200283, 8000482)
+	checkSeedsPass(t, 7200283, 8000482)
+}
+
+// The attendee's server has reported that all have the end, and a neighbor then passes on an earlier manifest.
+func TestAttendeeRejectsALateManifestFromBeforeItsSignerHadTheEnd(t *testing.T) {
+	t.Parallel()
+	checkSeedsPass(t, 9500010)
+}
+
+// The home region's first feedback with the end arrives on a session that the speaker has replaced.
+func TestSpeakerObeysAnEndAfterAPauseOfItsRegion(t *testing.T) {
+	t.Parallel()
+	checkFaultsPass(t, 9501255, 37, 42, 43, 44, 46)
 }
 
 func TestSpeakerObeysAShorterLogAtOnce(t *testing.T) {
 	t.Parallel()
-	checkSeedsPass(knownbug.ExpectFailure(t, "n-outage8", `problems\n  off_air_played: count is 1?\d; at 10\.\d+ s .* the speaker or its server knew .*\nexpected none$`), 7200301)
+	checkSeedsPass(t, 7200301)
 }
 
 // Its supplier has changed its address during the outage, and the first manifest of the new timeline is idle.

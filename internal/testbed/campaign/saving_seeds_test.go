@@ -50,8 +50,7 @@ func TestRestartedSpeakerKeepsAnEndOnItsFallbackRegion(t *testing.T) {
 // In this trial a speaker hears two regions with different logs of equal length, and only its own has gone live.
 func TestSpeakerStaysOnAirWhileItsFallbackRegionLacksTheStart(t *testing.T) {
 	t.Parallel()
-	checkSeedsPass(knownbug.ExpectFailure(t, "n-outage8",
-		`problems\n  on_air_not_exported: count is \d{1,2}; at 1[56]\.\d+ s export lacks speaker-2/[^\n]*\(marked: true, [^\n]*\nexpected none$`), 9000451)
+	checkSeedsPass(t, 9000451)
 }
 
 // In this trial a speaker loses its disk during a resend.
@@ -76,12 +75,12 @@ func TestExportIsNotCompleteWithoutTheSavedStartOfAStream(t *testing.T) {
 // In this trial a speaker has a second program.
 func TestCommandAtACutOffServerStopsMediaThroughTheFallbackRegion(t *testing.T) {
 	t.Parallel()
-	checkSeedsPass(knownbug.ExpectFailure(t, "n-outage10", `problems\n  off_air_played: count is 87; at 3\.\d+ s [^\n]* after move_backstage [^\n]*\nexpected none$`), 9501342)
+	checkSeedsPass(t, 9501342)
 }
 
 func TestEndAtACutOffServerStopsMediaWhileItsSiblingsArePaused(t *testing.T) {
 	t.Parallel()
-	checkSeedsPass(knownbug.ExpectFailure(t, "n-outage10", `problems\n  off_air_played: count is 3; at (39|40)\.\d+ s [^\n]* after end_meeting [^\n]*\nexpected none$`), 9501165)
+	checkSeedsPass(t, 9501165)
 }
 
 func TestProgrammeHasTheFirstKeyFrameOfTheOnlyPicture(t *testing.T) {

@@ -24,6 +24,8 @@ type packetDecoder struct {
 	servers map[Host]*serverState
 	// leases holds the attendees, by index, that have a lease which no neighbor has taken over.
 	leases map[int32]*leaseState
+	// speakerCounters has the counter of the last packet from a speaker with a fallback region to a server.
+	speakerCounters map[[2]Host]uint32
 	// lastRequest is the latest packet of per-chunk requests that an attendee of the shard received.
 	lastRequest struct {
 		from, to        int32
@@ -32,7 +34,7 @@ type packetDecoder struct {
 }
 
 func newPacketDecoder(shard *Shard) *packetDecoder {
-	return &packetDecoder{shard: shard, servers: map[Host]*serverState{}, leases: map[int32]*leaseState{}}
+	return &packetDecoder{shard: shard, servers: map[Host]*serverState{}, leases: map[int32]*leaseState{}, speakerCounters: map[[2]Host]uint32{}}
 }
 
 // readPacket returns a reader without messages if packet is not a transport packet.
@@ -162,7 +164,7 @@ func (decoder *packetDecoder) decodeArrivedPacket(from, to Host, packet []byte) 
 			decoder.trackPrimaryAnswer(from, to, packet)
 		}
 	case to.Role == RoleSpeaker && from.Region == to.Region && decoder.shard.meeting.canChangeServingRegion(to):
-		decoder.trackOffAirNotice(to, packet)
+		decoder.trackOffAirNotice(from, to, packet)
 	case from.Role == RoleAttendee && to.Role == RoleAttendee:
 		if requestCount := countRequests(packet); requestCount > 0 {
 			decoder.lastRequest.from, decoder.lastRequest.to, decoder.lastRequest.unansweredCount = from.Index, to.Index, requestCount

@@ -36,6 +36,13 @@ type noticeKey struct {
 	Kind    media.Kind
 }
 
+// offAirNotice is a feedback by which a server of its home region told a program of a speaker that it was off air.
+type offAirNotice struct {
+	Time time.Duration
+	// OtherEpoch is 0, or a later epoch than that of the receiver. The program of that epoch has not received this feedback.
+	OtherEpoch media.Epoch
+}
+
 // primaryHistory is the region of the server that an attendee pings as its primary. That is its own server while it answers.
 type primaryHistory struct {
 	isInFallbackRegion bool
@@ -150,6 +157,9 @@ func readSpeakerMessage(packet []byte) (messageType byte, body []byte) {
 
 // trackLiveChunk takes a packet that a speaker sends to server.
 func (decoder *packetDecoder) trackLiveChunk(speaker, server Host, packet []byte) {
+	if counter, isTransport := session.PeekCounter(packet); isTransport {
+		decoder.speakerCounters[[2]Host{speaker, server}] = counter
+	}
 	messageType, body := readSpeakerMessage(packet)
 	if messageType == speakerwire.DuplicateType {
 		duplicate, _ := speakerwire.ParseDuplicate(body) // An invalid one has no Prefix.
@@ -170,15 +180,22 @@ func (decoder *packetDecoder) trackLiveChunk(speaker, server Host, packet []byte
 }
 
 // trackOffAirNotice takes a packet that arrives at speaker from a server of its home region.
-func (decoder *packetDecoder) trackOffAirNotice(speaker Host, packet []byte) {
+func (decoder *packetDecoder) trackOffAirNotice(server, speaker Host, packet []byte) {
 	messageType, body := readSpeakerMessage(packet)
 	if messageType != speakerwire.FeedbackType {
 		return
 	}
 	feedback, err := speakerwire.ParseFeedback(body)
+	if feedback.LargestCounter > decoder.speakerCounters[[2]Host{speaker, server}] {
+		return // The speaker has replaced that session, and cannot decrypt the packet.
+	}
+	notice := offAirNotice{Time: decoder.shard.getTime()}
+	if feedback.MinGeneration != 0 {
+		notice.OtherEpoch = feedback.HighestEpoch
+	}
 	for kind := range media.Kind(media.KindCount) {
 		if key, notices := (noticeKey{media.SpeakerID(speaker.Index + 1), kind}), decoder.shard.summary.OffAirNotices; err == nil && feedback.Stage.GetMark(kind) != media.OnAir {
-			notices[key] = append(notices[key], decoder.shard.getTime())
+			notices[key] = append(notices[key], notice)
 		}
 	}
 }
@@ -196,6 +213,7 @@ func (evaluation *evaluation) isEnforcedAtSource(command *Command, key noticeKey
 	meeting, summary := evaluation.meeting, evaluation.summary
 	home, captureTime := meeting.getSpeakerRegion(key.Speaker), meeting.getCaptureTime(key.Speaker, key.Kind, index)
 	var regions servingRegions
+	var epochs []media.Epoch
 	for stream, log := range summary.Sent {
 		if stream.Speaker != key.Speaker || stream.Kind != key.Kind {
 			continue
@@ -204,11 +222,14 @@ func (evaluation *evaluation) isEnforcedAtSource(command *Command, key noticeKey
 			for _, chunk := range log.getChunks(log.Frames[position]) {
 				regions |= chunk.SentTo
 			}
+			epochs = append(epochs, stream.Epoch)
 		}
 	}
 	speaker := Host{Role: RoleSpeaker, Region: uint8(home), Index: int32(key.Speaker) - 1}
 	hasLostHome := slices.ContainsFunc(evaluation.listFallbackPeriods(speaker), func(period Period) bool { return period.containsTime(captureTime + PlayDeadline) })
-	wasNotified := slices.ContainsFunc(summary.OffAirNotices[key], Period{command.AppliedTimes[home], captureTime}.containsTime)
+	wasNotified := slices.ContainsFunc(summary.OffAirNotices[key], func(notice offAirNotice) bool {
+		return Period{command.AppliedTimes[home], captureTime}.containsTime(notice.Time) && !slices.Contains(epochs, notice.OtherEpoch)
+	})
 	return regions&fallbackRegion != 0 && evaluation.isEnforcedByAll(command, home, regions, captureTime) ||
 		(regions&fallbackRegion == 0 || !hasLostHome || wasNotified) && evaluation.isEnforced(command, home, captureTime)
 }

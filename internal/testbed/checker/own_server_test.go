@@ -20,6 +20,7 @@ func TestOffAirFrameIsJudgedByTheServersThatServeEachParticipant(t *testing.T) {
 		informed, speakerServer, attendeeServer                checker.Host
 		isSpeakerConnectedHome, isSpeakerTold, isPrimarySilent bool
 		isLeak                                                 bool
+		feedback                                               speakerwire.Feedback
 	}
 	east, west := eastServer, westServer
 	for name, test := range map[string]testCase{
@@ -32,6 +33,12 @@ func TestOffAirFrameIsJudgedByTheServersThatServeEachParticipant(t *testing.T) {
 		"the speaker has been told":                   {informed: east, speakerServer: west, attendeeServer: west, isSpeakerTold: true, isLeak: true},
 		"the attendee's fallback server has it":       {informed: west, speakerServer: east, attendeeServer: west, isLeak: true},
 		"the speaker's fallback server has it":        {informed: west, speakerServer: west, attendeeServer: east, isLeak: true},
+		"another program of the speaker has been told": {
+			informed: east, speakerServer: west, attendeeServer: west, isSpeakerTold: true, feedback: speakerwire.Feedback{MinGeneration: 1},
+		},
+		"a closed session of the speaker has been told": {
+			informed: east, speakerServer: west, attendeeServer: west, isSpeakerTold: true, feedback: speakerwire.Feedback{Receipts: speakerwire.Receipts{LargestCounter: 1}},
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			run := newPlan()
@@ -51,14 +58,14 @@ func TestOffAirFrameIsJudgedByTheServersThatServeEachParticipant(t *testing.T) {
 				}
 			})
 			h.observeFrames(func(frame *sentFrame) {
-				if isAudioAt(frame, backstageTime) {
+				if test.feedback.HighestEpoch = frame.Stream.Epoch; isAudioAt(frame, backstageTime) {
 					chunk := livechunk.Chunk{Chunk: media.Chunk{Stream: frame.Stream, Counter: frame.FirstCounter, Body: frame.bodies[0]}}
 					h.shard.NotePacketSent(speaker, test.speakerServer, 100, sealPlaintext(livechunk.AppendChunk([]byte{speakerwire.ChunkType}, &chunk, 0)))
 				}
 			})
 			if test.isSpeakerTold {
 				h.scheduleTask(offAirTime+step, func() {
-					h.shard.NotePacketArrived(east, speaker, sealPlaintext(speakerwire.AppendFeedback(nil, &speakerwire.Feedback{})))
+					h.shard.NotePacketArrived(east, speaker, sealPlaintext(speakerwire.AppendFeedback(nil, &test.feedback)))
 				})
 			}
 			if test.isLeak {

@@ -14,7 +14,7 @@ import (
 )
 
 // summaryVersion changes with every change to the fields of Summary or their meaning.
-const summaryVersion = 7
+const summaryVersion = 8
 
 // The counters of one second. Frames count at their capture time and bytes when they are sent or played.
 const (
@@ -129,8 +129,8 @@ type Summary struct {
 	Aired map[airedKey]slotSet
 	// Served has the same slots by the region of the attendee's primary server.
 	Served map[servedKey]slotSet
-	// OffAirNotices has the times at which a server of its home region told a speaker that it was off air.
-	OffAirNotices map[noticeKey][]time.Duration
+	// OffAirNotices has those of the speakers with a fallback region.
+	OffAirNotices map[noticeKey][]offAirNotice
 	// FallbackTicks has the ticks with a packet between an attendee and a server of its fallback region.
 	FallbackTicks map[Host]slotSet
 	AccessOutages []AccessOutage
@@ -157,7 +157,7 @@ func NewSummary() *Summary {
 	return &Summary{
 		Groups: map[groupKey]*group{}, Played: map[media.StreamID]playedFrames{}, Sent: map[media.StreamID]*streamLog{},
 		Recorded: map[media.StreamID][]recordedChunk{}, SiteIngressBytes: map[int]int64{}, Backbone: map[direction]*backboneLog{},
-		Aired: map[airedKey]slotSet{}, Served: map[servedKey]slotSet{}, OffAirNotices: map[noticeKey][]time.Duration{}, FallbackTicks: map[Host]slotSet{},
+		Aired: map[airedKey]slotSet{}, Served: map[servedKey]slotSet{}, OffAirNotices: map[noticeKey][]offAirNotice{}, FallbackTicks: map[Host]slotSet{},
 	}
 }
 
@@ -188,8 +188,8 @@ func (summary *Summary) Merge(other *Summary) {
 	mergeSlotSets(summary.Aired, other.Aired)
 	mergeSlotSets(summary.Served, other.Served)
 	mergeSlotSets(summary.FallbackTicks, other.FallbackTicks)
-	for key, times := range other.OffAirNotices {
-		summary.OffAirNotices[key] = append(summary.OffAirNotices[key], times...)
+	for key, notices := range other.OffAirNotices {
+		summary.OffAirNotices[key] = append(summary.OffAirNotices[key], notices...)
 	}
 	summary.AccessOutages = append(summary.AccessOutages, other.AccessOutages...)
 	summary.Commands, summary.Deletions = append(summary.Commands, other.Commands...), append(summary.Deletions, other.Deletions...)

@@ -1,0 +1,59 @@
+package attendee
+
+import (
+	"example.com/meshrelay/internal/base/clock"
+	"example.com/meshrelay/internal/protocol/deployment"
+	"example.com/meshrelay/internal/protocol/store"
+	"example.com/meshrelay/internal/protocol/wire"
+)
+
+// signerFilter rejects the manifests that a server has signed while it lacked an off-air command of the attendee's own server.
+// It outlasts a change of the primary, whose first Status is a round trip away.
+type signerFilter struct {
+	uninformedServers deployment.ServerSet
+	// informedServers have left uninformedServers, the last of them at informedTime. Their earlier manifests can still arrive.
+	informedServers deployment.ServerSet
+	informedTime    clock.Instant
+}
+
+func (filter *signerFilter) setUninformedServers(now clock.Instant, servers deployment.ServerSet) {
+	if informed := filter.uninformedServers &^ servers; informed != 0 {
+		if now.Sub(filter.informedTime) > store.Retention {
+			filter.informedServers = 0
+		}
+		filter.informedServers, filter.informedTime = filter.informedServers|informed, now
+	}
+	filter.uninformedServers = servers
+}
+
+// rejectsManifest takes the index of a manifest's signer, and its Start in local time.
+func (filter *signerFilter) rejectsManifest(signer uint8, start clock.Instant) bool {
+	return filter.uninformedServers.Contains(signer) || filter.informedServers.Contains(signer) && start < filter.informedTime
+}
+
+// handleUninformedServers follows the primary. Until that has answered, the backup can add servers.
+func (attendee *Attendee) handleUninformedServers(link *serverLink, message wire.UninformedServers) {
+	connection, servers := &attendee.connection, deployment.ServerSet(message)
+	if link != connection.primary {
+		if connection.primary.isEstablished() && connection.primary.lastStatus != 0 {
+			return
+		}
+		servers |= connection.signers.uninformedServers
+	}
+	if connection.signers.setUninformedServers(attendee.now, servers); servers != 0 {
+		attendee.mesh.DiscardRejectedMedia()
+	}
+}
+
+// AcceptsManifest accepts all of the primary's. Once the servers are silent, the neighbors' media must show where to move.
+func (handler eventHandler) AcceptsManifest(signer uint8, start clock.Instant) bool {
+	connection := &handler.connection
+	link := connection.primary
+	if !link.isEstablished() {
+		link = connection.backup
+	}
+	if !connection.signers.rejectsManifest(signer, start) || !link.isEstablished() || link.cell.Server == signer {
+		return true
+	}
+	return connection.suspectSince != 0 && handler.now.Sub(max(connection.lastContact, link.supplier.Link.LastReceive)) >= failoverDelay
+}

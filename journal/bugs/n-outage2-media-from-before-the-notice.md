@@ -1,0 +1,17 @@
+# n-outage2: frames that were stored before the notice, or arrived after its end
+
+**Found by** the campaign: one or two frames in seeds 7200283, 8000482, 9500010, 9501275 and 9501849. [The first fix](n-outage2-off-air-media-through-a-fallback-region.md) added the notice.
+
+**Causes.** A neighbor's manifest from the other region can arrive before the own server's notice, and was then played 400 ms after it.
+In 9500010 the other region confirmed the end, the set became empty, and a manifest that it had signed before then arrived.
+
+**Fix.** At a notice, the attendee discards the unplayed media from the first manifest of such a signer on, and asks its server for that time.
+A server that leaves the set stays rejected for the manifests that began before.
+
+**Not chosen.** Discarding only the last round trip. TCP can delay the notice by more, and it carries no time.
+
+**Tests.** `TestAttendeePlaysNothingWhileTheNoticeOfAnEndIsInTransit`, `TestAttendeeRejectsALateManifestFromBeforeItsSignerHadTheEnd`, `TestDiscardedManifestsAreMissingAndCanBeAddedAgain`.
+
+**Cost.** Only for an attendee that plays another region's manifests at a command: it fetches up to 0.5 s again, and from a distant server part of that is late. No change of the protocol.
+
+**What remains.** A notice that is lost, or delayed beyond the playout delay, is replaced by the next `Status`. Frames that were due before then are played.

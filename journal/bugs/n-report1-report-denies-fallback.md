@@ -19,4 +19,6 @@ This costs one more report file for each run of such a server, with one more hea
 
 `TestAttendeeInAFallbackRegionCountsOnlyInTheirOwn`, whose fixture now has that part, and `TestPageSpeakerAndProducerOutlastTheirRegion` on real processes.
 
-**Not fixed.** No test shows the second that the share of the picture can count too much.
+**A second too much.** A restarted server has seen no frame of the second in which the outage began, so one played frame of reduced video counted as all of it.
+The seconds at both ends of an outage now count by the attendee's frame rate in its last whole second. If its report begins with such a second, or it changed its layer in it, no rate is known and the old count stands.
+`TestSecondOfReducedVideoBeforeAnOutageCountsByItsFrames`.

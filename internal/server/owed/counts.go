@@ -40,6 +40,8 @@ type Cursor struct {
 	// reducedShare is the played share of the thumbnail in the last counted second.
 	reducedShare float64
 	partial      partialSeconds
+	// wholeSecond is the last counted second with a picture that no outage has cut. It has the frame rates of the reduced layers.
+	wholeSecond wire.PlayedSecond
 }
 
 // partialSeconds sums the uncounted seconds at the ends of an outage in which main video was played. Its frame interval converts
@@ -102,7 +104,12 @@ func (meter *Meter) countReportedSecond(cursor *Cursor, seconds []wire.PlayedSec
 				counts.PictureOwedMilliseconds = 0
 			}
 			counts.PictureOnTimeMilliseconds, counts.MainOnTimeMilliseconds = 0, 0
+		} else {
+			reducedShare := getShare(played.ReducedCount, int(cursor.wholeSecond.ReducedCount)) + getShare(played.MiddleCount, int(cursor.wholeSecond.MiddleCount))
+			counts.PictureOnTimeMilliseconds = min(counts.PictureOnTimeMilliseconds, counts.MainOnTimeMilliseconds+uint64(math.Round(1000*reducedShare)))
 		}
+	} else if played.HasPicture() {
+		cursor.wholeSecond = played
 	}
 	cursor.lacksAudio = isOutage
 	cursor.lacksPicture = isOutage || cursor.lacksPicture && !played.HasPicture()

@@ -52,7 +52,7 @@ func (command *recordingRestoreCommand) Run(ctx context.Context) error {
 		return err
 	}
 	return reportCopy(verdict, fmt.Sprintf("Restored %s to %s. The server's account must own it. Start server %s, and repeat the ends of meetings, "+
-		"deletions, erasures and revocations since the backup.", command.From, loaded.DataDirectory, loaded.Name))
+		"deletions, erasures, revocations, withdrawals of replays and changes of the retention since the backup.", command.From, loaded.DataDirectory, loaded.Name))
 }
 
 func reportCopy(verdict archive.Verdict, result string) error {

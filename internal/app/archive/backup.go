@@ -82,6 +82,7 @@ func CopyDirectory(ctx context.Context, options CopyOptions) (Verdict, error) {
 		}
 	}
 	job.checkInstallationLog()
+	job.warnOfRestoredSchedule(time.Now())
 	job.addKnownMeetings()
 	if err := cmp.Or(job.writeTombstones(), job.writeSiblingReports(), job.writeSiblingChoices()); err != nil {
 		return Verdict{}, err

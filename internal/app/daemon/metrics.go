@@ -101,7 +101,8 @@ func collectIngest(sink metricSink, status *ingest.Status) {
 
 func collectRecording(sink metricSink, status *ingest.Status, text textlog.Health, otherDamagedCount uint64) {
 	store := &status.Recording
-	sink.putFlag("recording_healthy", "1 if the disk takes writes in time, and no chunk of the current meeting is missing.", store.Health == recording.Healthy && !text.IsFailing)
+	isHealthy := store.Health == recording.Healthy || store.Health == recording.Deleted && store.DiskError == ""
+	sink.putFlag("recording_healthy", "1 if the disk takes writes in time, and no chunk of the current meeting is missing.", isHealthy && !text.IsFailing)
 	sink.putFlag("recording_stale", "1 from the start until the recording is reconciled with the region's other servers.", store.IsStale)
 	sink.putGauge("recording_stored_bytes", "Size of the current meeting's recording on this server.", float64(store.StoredBytes))
 	sink.putGauge("recording_pending_bytes", "Size of the chunks that wait for the disk.", float64(store.PendingBytes))

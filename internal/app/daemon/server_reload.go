@@ -2,12 +2,14 @@ package daemon
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"reflect"
 	"slices"
 	"time"
 
 	"example.com/meshrelay/internal/app/config"
+	"example.com/meshrelay/internal/app/httpapi"
 	"example.com/meshrelay/internal/base/clock/timeutil"
 	"example.com/meshrelay/internal/protocol/deployment"
 	"example.com/meshrelay/internal/server/subnet"
@@ -158,5 +160,5 @@ func (process *Server) probeLock(ctx context.Context, serverURL string) (isHeld 
 	if err != nil {
 		return false, err
 	}
-	return response.Header.Get(reopeningHeader) != "", response.Body.Close()
+	return response.Header.Get(reopeningHeader) != "", errors.Join(httpapi.CheckUpstream(response), response.Body.Close())
 }

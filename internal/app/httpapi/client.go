@@ -6,7 +6,9 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
+	"fmt"
 	"io"
+	"mime"
 	"net/http"
 	"time"
 )
@@ -42,7 +44,7 @@ func newTransport(roots *x509.CertPool) *http.Transport {
 }
 
 // SendRequest sends body, which is JSON or nil, with the bearer token. A status of 300 or above becomes a
-// *Problem. Without an error, the caller closes the response's body.
+// *Problem, unless it fails CheckUpstream. Without an error, the caller closes the response's body.
 func SendRequest(ctx context.Context, client *http.Client, method, url, token string, body io.Reader) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, method, url, body)
 	if err != nil {
@@ -56,6 +58,9 @@ func SendRequest(ctx context.Context, client *http.Client, method, url, token st
 		return response, err
 	}
 	defer response.Body.Close()
+	if err := CheckUpstream(response); err != nil {
+		return nil, err
+	}
 	var members map[string]any
 	_ = json.NewDecoder(io.LimitReader(response.Body, maxJSONBytes)).Decode(&members) // A proxy's error page has no detail.
 	detail, _ := members["detail"].(string)
@@ -63,4 +68,14 @@ func SendRequest(ctx context.Context, client *http.Client, method, url, token st
 		delete(members, name)
 	}
 	return nil, &Problem{Status: response.StatusCode, Detail: cmp.Or(detail, "the response status is "+response.Status), Extensions: members}
+}
+
+// CheckUpstream returns an error if response is that of a reverse proxy which did not reach its server.
+func CheckUpstream(response *http.Response) error {
+	mediaType, _, _ := mime.ParseMediaType(response.Header.Get("Content-Type")) // A proxy's response can lack one.
+	isGatewayStatus := response.StatusCode == http.StatusBadGateway || response.StatusCode == http.StatusGatewayTimeout
+	if isGatewayStatus && mediaType != problemMediaType || response.StatusCode == http.StatusServiceUnavailable && mediaType == "text/html" {
+		return fmt.Errorf("a proxy answered %s", response.Status)
+	}
+	return nil
 }

@@ -15,6 +15,8 @@ import (
 // defaultRetryDelay is the smallest delay above 0 that Retry-After can express.
 const defaultRetryDelay = time.Second
 
+const problemMediaType = "application/problem+json"
+
 // Problem is an error that an endpoint reports to its client.
 type Problem struct {
 	Status int
@@ -61,5 +63,5 @@ func (handle HandlerFunc) ServeHTTP(writer http.ResponseWriter, request *http.Re
 	}
 	body := map[string]any{"status": problem.Status, "title": http.StatusText(problem.Status), "detail": problem.Detail}
 	maps.Copy(body, problem.Extensions)
-	writeBody(writer, problem.Status, "application/problem+json", body)
+	writeBody(writer, problem.Status, problemMediaType, body)
 }

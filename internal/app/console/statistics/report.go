@@ -152,7 +152,10 @@ func BuildReport(period Period, parts []*Part, capShare float64) *Report {
 func listWarnings(parts []*Part) []string {
 	warnings, hasPart := []string{}, map[string]bool{}
 	for _, part := range parts {
-		hasPart[cmp.Or(part.HostRegion, part.Region)] = true
+		// A run that started after the end, as after a restore, has a Part with only the Actions.
+		if len(part.LiveSpans) > 0 || part.hasSamples() || part.IsFromVersion1 {
+			hasPart[cmp.Or(part.HostRegion, part.Region)] = true
+		}
 	}
 	for _, part := range selectPartsWithSamples(parts) {
 		if part.IsTruncated {

@@ -1,0 +1,27 @@
+package statistics_test
+
+import (
+	"strings"
+	"testing"
+
+	"example.com/meshrelay/internal/app/console/statistics"
+	"example.com/meshrelay/internal/protocol/control"
+	"example.com/meshrelay/internal/server/cell"
+)
+
+func TestRegionWhoseServersNeverSampledTheLiveMeetingIsMissing(t *testing.T) {
+	regions := []string{"europe", "america"}
+	for _, liveSeconds := range []int{0, 20} {
+		europe, america := newRun("europe-1", startSecond), newRun("america-1", startSecond)
+		europe.Recorder = statistics.NewRecorder(period, regions, "europe", "europe-1")
+		america.Recorder = statistics.NewRecorder(period, regions, "america", "america-1")
+		europe.addSeconds(20, cell.Attendee{Subject: "ann"})
+		america.addSeconds(liveSeconds)
+		// A restored server learns the ended meeting's commands from the other regions.
+		america.SetActions(statistics.Actions{Log: []control.Entry{{Action: control.Action{Kind: control.EndMeeting}}}})
+		warnings := strings.Join(buildReport(europe, america).Warnings, " ")
+		if strings.Contains(warnings, "Region america is missing") != (liveSeconds == 0) {
+			t.Errorf("warnings are %q after america sampled %d live seconds, expected it to be missing only after 0", warnings, liveSeconds)
+		}
+	}
+}

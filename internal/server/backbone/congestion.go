@@ -96,6 +96,10 @@ type classLimit struct {
 	// excessTime is when the queue was last above the class's delay, or the limit was decreased.
 	refillTime, shedTime, excessTime clock.Instant
 	isProbing                        bool
+	// offerTime is that of the last message of mainClass. isUnproven is true from a shed message until the class has
+	// passed whole for holdDuration. The limit of an idle class lapses without that proof.
+	offerTime  clock.Instant
+	isUnproven bool
 	// sentBytes and shedBytes count since the last decision, and excessCount counts the consecutive decisions above the class's delay.
 	sentBytes, shedBytes, excessCount int
 }
@@ -114,13 +118,27 @@ func (controller *congestionController) admitMessage(now clock.Instant, class tr
 		limit.tokens = min(limit.tokens+limit.rate*now.Sub(limit.refillTime).Seconds(), limit.rate*burst.Seconds())
 		limit.refillTime = now
 		if limit.tokens <= 0 {
-			limit.shedTime, limit.shedBytes = now, limit.shedBytes+cost
+			limit.shedTime, limit.shedBytes, limit.isUnproven = now, limit.shedBytes+cost, true
 			return false
 		}
 		limit.tokens -= float64(cost)
 	}
 	limit.sentBytes += cost
 	return true
+}
+
+// resumeMainLimit precedes each message of mainClass. When a turn returns to this server, the last rate applies again if its limit
+// lapsed unproven, or if isNarrow, since a sibling sheds on the same link.
+func (controller *congestionController) resumeMainLimit(now clock.Instant, isNarrow bool) {
+	limit := &controller.limits[mainClass]
+	isIdle := now.Sub(limit.offerTime) >= releaseDelay
+	if limit.isUnproven && limit.offerTime.Sub(limit.shedTime) >= holdDuration {
+		limit.isUnproven = false
+	}
+	if !limit.isActive && (limit.isUnproven || isIdle && isNarrow) {
+		limit.isActive, limit.isUnproven, limit.shedTime = true, false, now
+	}
+	limit.offerTime = now
 }
 
 func (controller *congestionController) getMaxQueueDelay(class trafficClass) time.Duration {

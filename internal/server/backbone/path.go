@@ -153,5 +153,8 @@ func (links *Links) admitVideo(now clock.Instant, region uint8, class trafficCla
 	isNarrow := links.narrowRegions.hasRegion(region) || slices.ContainsFunc(links.GetSiblings(), func(sibling *Peer) bool {
 		return sibling.narrowRegions.hasRegion(region) && sibling.IsReachable(now) && sibling.reachableRegions.hasRegion(region)
 	})
+	if class == mainClass {
+		links.controllers[region].resumeMainLimit(now, isNarrow)
+	}
 	return (class >= mainClass || !isNarrow) && links.controllers[region].admitMessage(now, class, messageBytes)
 }

@@ -1,0 +1,15 @@
+# n-delivery10: every turn costs audio on a narrow link between regions
+
+**Found by** a tester (a model) of the core.
+
+**Symptom.** On a link of 600 kbit/s with a queue of 600 ms, each change of the active speaker cost the other region 2.6 to 2.9 s of all audio. With turns of 10 s, 66% played.
+
+**Cause.** A server removed its limit on main video once that had shed nothing for 3 s. That also holds while its speaker is not shown, and says nothing about the link.
+Each of a region's servers has its own limit, so the next forwarder began without one.
+
+**Fix.** The limit records whether main video has passed whole since it last shed. If not, its last rate applies again at the next turn. So it does if a sibling is shedding on that link.
+In simulation, turns of 4 and 10 s keep over 99% of the audio instead of 61% to 89%.
+
+**Test.** `TestTurnsCostNoAudioOnALinkTooNarrowForThePicture`, which also requires that nothing is shed a minute after the link widens.
+
+**Cost.** A server whose turn ended while it shed sends only the thumbnail for up to about 11 s of its next turn, even if the link has recovered. That is calculated from the limit's growth.

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/app/export/matroska"
+	"example.com/meshrelay/internal/protocol/control"
+	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/recording/history"
 	"example.com/meshrelay/internal/server/layout"
 )
@@ -20,31 +22,37 @@ type Chapter struct {
 	Title string `json:"title"`
 }
 
+// speakerIdentity tells two people with one name apart.
+type speakerIdentity struct {
+	id      media.SpeakerID
+	subject string
+}
+
 // findChapters divides the programme by its voice. The first chapter starts at 0.
 func findChapters(voice Track, sources []*indexedSource) []Chapter {
-	names := map[history.Source]string{}
+	people := map[history.Source]control.SpeakerState{}
 	for _, source := range sources {
-		names[source.id] = cmp.Or(source.person.Name, fmt.Sprint("Speaker ", source.id.Speaker))
+		people[source.id] = source.person
 	}
 	chapters := []Chapter{}
-	// candidate has had lead more voice than all others since its start.
-	var candidate Chapter
-	var lead time.Duration
+	// candidate has had lead more voice than all others since startTime. holder has the last chapter.
+	var holder, candidate speakerIdentity
+	var startTime, lead time.Duration
 	for stream, frame := range voice.IterateFrames() {
-		name := names[history.GetSource(stream)]
-		isHolder := len(chapters) > 0 && chapters[len(chapters)-1].Title == name
+		person := people[history.GetSource(stream)]
+		talker := speakerIdentity{id: stream.Speaker, subject: person.Subject}
 		switch {
 		case !layout.IsVoice(frame.level):
-		case lead <= 0 && !isHolder:
-			candidate, lead = Chapter{StartSeconds: frame.GetTime().Seconds(), Title: name}, frame.getDuration()
-		case name != candidate.Title || isHolder:
+		case lead <= 0 && talker != holder:
+			candidate, startTime, lead = talker, frame.GetTime(), frame.getDuration()
+		case talker != candidate || talker == holder:
 			lead -= frame.getDuration()
 		default:
 			lead += frame.getDuration()
 		}
 		if lead >= minTurnDuration {
-			chapters, lead = append(chapters, candidate), 0
-			chapters[0].StartSeconds = 0
+			chapters = append(chapters, Chapter{StartSeconds: startTime.Seconds(), Title: cmp.Or(person.Name, fmt.Sprint("Speaker ", stream.Speaker))})
+			holder, lead, chapters[0].StartSeconds = talker, 0, 0
 		}
 	}
 	return chapters

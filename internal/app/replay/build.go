@@ -10,14 +10,22 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"example.com/meshrelay/internal/app/archive"
 	"example.com/meshrelay/internal/app/export"
+	"example.com/meshrelay/internal/base/clock/timeutil"
 	"example.com/meshrelay/internal/protocol/control"
 )
 
 // IncompletePrefix starts the failure of a build that control.ReplayState.AllowsIncomplete would permit.
 const IncompletePrefix = "parts of the recording are missing: "
+
+// verificationTimeout lets the regions seal a meeting that has just ended, and connected speakers send their last media.
+const verificationTimeout = 10 * time.Second
+
+// errUnverified ends an attempt whose export can still become complete.
+var errUnverified = errors.New("the recording is not yet proven complete")
 
 // recordingError is a failure that every builder would have, since enough servers were read.
 type recordingError struct{ error }
@@ -36,14 +44,23 @@ func FindFFmpeg(serverName string) (string, error) {
 	return path, nil
 }
 
-// buildFiles exports the meeting from all servers, and logs the digest of the result.
-func (library *Library) buildFiles(ctx context.Context, meeting control.MeetingState) (err error) {
-	library.progress.Store(meeting.Replay.RequestID, newProgress(export.ReadingStage, 0))
-	defer func() {
+// buildFiles repeats attemptBuild while its export is unverified, until one has started after verificationTimeout.
+func (library *Library) buildFiles(ctx context.Context, meeting control.MeetingState) error {
+	for deadline := time.Now().Add(verificationTimeout); ; {
+		err := library.attemptBuild(ctx, meeting, !time.Now().Before(deadline))
+		if errors.Is(err, errUnverified) && timeutil.SleepUnlessDone(ctx, minRetryDelay) {
+			continue
+		}
 		if err != nil {
 			library.progress.Delete(meeting.Replay.RequestID)
 		}
-	}()
+		return err
+	}
+}
+
+// attemptBuild exports the meeting from all servers, and logs the digest of the result.
+func (library *Library) attemptBuild(ctx context.Context, meeting control.MeetingState, isLastAttempt bool) error {
+	library.progress.Store(meeting.Replay.RequestID, newProgress(export.ReadingStage, 0))
 	token, err := library.issueServerToken()
 	if err != nil {
 		return err
@@ -67,6 +84,9 @@ func (library *Library) buildFiles(ctx context.Context, meeting control.MeetingS
 			return contents, "", errBetterBuilder
 		}
 		if !library.acceptsExport(meeting.Replay, summary.Status, lacksSources) {
+			if summary.Status == archive.Unverified && !lacksSources && !isLastAttempt {
+				return contents, "", errUnverified
+			}
 			err = errors.New(IncompletePrefix + strings.Join(summary.Problems, "; "))
 		} else if contents, digest, err = convertExport(ctx, directory, summary); !errors.Is(err, errNothingPlayable) {
 			return contents, digest, err
@@ -99,7 +119,8 @@ func (library *Library) acceptsExport(replay control.ReplayState, status archive
 	if lacksSources {
 		return replay.AllowsIncomplete && !replay.IsPublished() && replay.Builder == library.getServerName(library.config.ID)
 	}
-	return replay.AllowsIncomplete || status != archive.Incomplete
+	// A stored publication can be of an unverified export, and is built again if all its copies are lost.
+	return replay.AllowsIncomplete || status == archive.Complete || status == archive.Unverified && replay.IsPublished()
 }
 
 func (library *Library) exportRecording(ctx context.Context, meeting control.MeetingState, recording *archive.Archive, directory string) (export.Summary, error) {

@@ -13,7 +13,7 @@ const stateTexts = {
   preparing: "Preparing the replay. You can close this page.",
   published: "Published. Attendees watch it with their own links.",
   failed: "The replay could not be published.",
-  incomplete: "Not published. Try again once all servers run, or publish what there is.",
+  incomplete: "Not published. Try again once the problem below is solved, or publish what there is.",
   deleted: "The recording has been deleted.",
 };
 

@@ -11,4 +11,6 @@ Personal rehearsal links or a common domain avoid it.
 
 **Test.** `TestSharedRehearsalLinkOfAnotherDomainKeepsTheChoiceOfServersOnly` is expected to fail.
 
-**Not reproduced.** The speaker's page still leaves at its first tick after a sleep, so by its code it can send for 100 ms. This machine cannot be suspended, and no test is marked.
+**After a sleep,** the speaker's page leaves at its first timer, and sends until then. The agent's page cannot do better, since the browser sends its tracks without any script.
+The agent and the page's worker could drop those frames, but only a real suspend shows in which order their clocks and queues resume, and this machine cannot be suspended. That was not built.
+`TestSpeakerPageSendsNothingBetweenASleepAndItsNextTimer` is marked. It imitates the sleep.

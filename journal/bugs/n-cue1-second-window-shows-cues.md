@@ -11,3 +11,6 @@
 **Cost.** None measured. A page in another browser or profile, or under another address, still cannot know of the share.
 
 **Test.** `TestSecondSpeakerPageHidesCuesWhileTheFirstSharesAScreen`.
+
+**Open.** Browsers let no page see another origin's capture. The agent or the servers could relay a share to the same speaker's pages, but only after a round trip, whereas the first picture is captured before the dialog returns,
+and never to another speaker's page on that screen. That was not built. `TestSpeakerPageOfAnotherAddressHidesCuesWhileTheFirstSharesAScreen` is marked.

@@ -47,7 +47,7 @@ and takes its deployment only if that has retired a server of the answer. `TestA
 **Pages** now do the same: `/api/peer` names the other regions' servers. On real servers the attendee's page still never asked, because it followed the assignment of the retired server, which was isolated and had no speaker.
 So an attendee whose only session is to an isolated server also asks, with the usual backoff, unless the deployment has one region. `TestPagesWithOnlyARetiredServerLearnOfThatFromAnotherRegion`.
 
-**Limit.** A speaker learns at its next fetch, within 10 s, or 20 s in a deployment of one region.
+**Limit.** A speaker learns at its next fetch, within 10 s, or 20 s in a deployment of one region. A notice in the session would need a wire change. `TestSpeakerLeavesARetiredServerOnceTheOthersHaveReloaded` is marked.
 
 ## A refused reload
 

@@ -14,6 +14,6 @@ and all that those list. All servers then write the same records. An export give
 **A regression.** A tester (a model) restored a region from an old backup of a live poll. It got the later votes masked from the other region, nothing linked them to its own, and its console had 37 votes of 28 people.
 A masked vote now also names the person's next one, so any part that is masked separately is linked to the rest (`TestVoterCountsOnceWhicheverVotesWereMaskedSeparately`). Until its own rewrite, seconds after it has caught up, such a server can still show too many.
 
-**No fix exists** for a backup or a disk image that was taken before the rewrite: no program can reach it. Replace such backups.
+**No fix exists** for a backup or a disk image that was taken before the rewrite: no program can reach it. Replace such backups. `TestBackupOfAnEarlierReleaseDoesNotRevealVotersAfterTheUpgrade` is marked.
 
 **Test.** `TestOnlyAWholeSealedLogIsMasked`, and `TestVersion3FilesAndBackupOpenWhole` on the files of 1203d532, which also exports its backup together with a rewritten disk.

@@ -29,23 +29,24 @@ func (files *releasedFiles) checkVersion3Export(directory string, sources ...str
 	}
 }
 
-// waitUntilVotersAreMasked waits until the text log in directory has no voter's ID that the sender of a poll or question can compute.
+// hasComputableID reports whether the text log in directory has a voter's ID that the sender of a poll or question can compute.
+func (files *releasedFiles) hasComputableID(directory string) (isFound bool) {
+	var mask board.VoterMask
+	data, err := os.ReadFile(files.getPath(directory + "/" + textlog.GetFilePath("all-hands")))
+	testutil.CheckNoError(files.t, err)
+	_, err = textlog.RedactFile(data, func(name [12]byte, payload []byte) []byte {
+		isFound = isFound || !bytes.Equal(mask.MaskRecord(name, payload), payload)
+		return payload
+	})
+	testutil.CheckNoError(files.t, err)
+	return isFound
+}
+
 func (files *releasedFiles) waitUntilVotersAreMasked(directory string) {
-	hasComputableID := func(directory string) (isFound bool) {
-		var mask board.VoterMask
-		data, err := os.ReadFile(files.getPath(directory + "/" + textlog.GetFilePath("all-hands")))
-		testutil.CheckNoError(files.t, err)
-		_, err = textlog.RedactFile(data, func(name [12]byte, payload []byte) []byte {
-			isFound = isFound || !bytes.Equal(mask.MaskRecord(name, payload), payload)
-			return payload
-		})
-		testutil.CheckNoError(files.t, err)
-		return isFound
-	}
-	if !hasComputableID("backup") {
+	if !files.hasComputableID("backup") {
 		files.t.Fatal("the released backup has no computable ID, expected some")
 	}
-	testutil.WaitUntil(files.t, directory+" has no computable ID of a voter", func() bool { return !hasComputableID(directory) })
+	testutil.WaitUntil(files.t, directory+" has no computable ID of a voter", func() bool { return !files.hasComputableID(directory) })
 }
 
 func TestVersion3DirectoriesExportWhole(t *testing.T) {

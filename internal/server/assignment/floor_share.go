@@ -4,14 +4,12 @@ import (
 	"math"
 
 	"example.com/meshrelay/internal/base/clock"
+	"example.com/meshrelay/internal/server/egress"
 )
 
 // The fallback region's share of a region's floor is its share of the attendees, within these bounds. They leave each side enough for
 // one copy of the media, which a single attendee needs as much as a tree does.
 const minGuestFloorShare, maxGuestFloorShare = 0.3, 0.7
-
-// minKeptFloorShare pays for probes and first handshakes, whatever the other region uses.
-const minKeptFloorShare = 0.1
 
 // computeGuestFloorShare returns 0 if guestCount is 0.
 func computeGuestFloorShare(guestCount, homeCount int) float64 {
@@ -41,25 +39,24 @@ func (keeper *Keeper) sumFloorUse() (percent uint8) {
 	return percent
 }
 
-// cedeFloor returns the other region's share, or what that region really uses if that is more. Windows count the floor in advance, so
-// it can exceed its share for seconds after a change.
-func (keeper *Keeper) cedeFloor(now clock.Instant, share float64) float64 {
+// divideFloor returns the division in which the other region has partnerShare, or the zero value if that region is not heard.
+func (keeper *Keeper) divideFloor(now clock.Instant, partnerShare float64) egress.FloorDivision {
 	if now >= keeper.planner.partnerExpiry {
-		return 0
+		return egress.FloorDivision{}
 	}
-	return max(share, min(keeper.planner.partnerFloorUse, 1-minKeptFloorShare))
+	return egress.FloorDivision{PartnerShare: partnerShare, PartnerUse: keeper.planner.partnerFloorUse}
 }
 
-// GetCededFloorShare returns the share of the region's floor that its fallback region uses.
-func (keeper *Keeper) GetCededFloorShare(now clock.Instant) float64 {
-	return keeper.cedeFloor(now, computeGuestFloorShare(keeper.planner.partnerAttendeeCount, keeper.countAttendees()))
+// GetFloorDivision returns the part of the region's floor that its fallback region has and uses.
+func (keeper *Keeper) GetFloorDivision(now clock.Instant) egress.FloorDivision {
+	return keeper.divideFloor(now, computeGuestFloorShare(keeper.planner.partnerAttendeeCount, keeper.countAttendees()))
 }
 
-// GetCededFloorShare returns the share of the guest region's floor that its own servers use. It is 0 if they are not heard.
-// Without guests it is only what they need, so that a failover starts with the rest.
-func (guest *GuestKeeper) GetCededFloorShare(now clock.Instant) float64 {
+// GetFloorDivision returns the part of the guest region's floor that its own servers have and use.
+// Without guests they have no share, so that a failover starts with all that they do not use.
+func (guest *GuestKeeper) GetFloorDivision(now clock.Instant) egress.FloorDivision {
 	if guestCount := guest.countAttendees(); guestCount > 0 {
-		return guest.cedeFloor(now, 1-computeGuestFloorShare(guestCount, guest.planner.partnerAttendeeCount))
+		return guest.divideFloor(now, 1-computeGuestFloorShare(guestCount, guest.planner.partnerAttendeeCount))
 	}
-	return guest.cedeFloor(now, 0)
+	return guest.divideFloor(now, 0)
 }

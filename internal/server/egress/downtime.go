@@ -31,7 +31,7 @@ func (pool *Pool) NoteSilence(now clock.Instant, source DowntimeSource, silence 
 	}
 	silenceStart := max(pool.silenceStarts[DiskSource], pool.silenceStarts[AttendeeSource])
 	pool.wasSilent = now.Sub(silenceStart) > time.Duration(windowSlotCount+creditLeadSlotCount+1)*SlotDuration
-	if pool.cededFloorShare > 0 {
+	if pool.division.getCededShare() > 0 {
 		return // The fallback region has had the floor of that time.
 	}
 	ownFloor := floorUsage * floorBytesPerSecond * SlotDuration.Seconds() / float64(len(pool.siblings))

@@ -98,8 +98,9 @@ type Pool struct {
 	handshakes handshakeQueue
 	// isYielding is true while the server leaves its floor to a sibling; see yieldingRatio.
 	isYielding bool
-	// cededFloorShare is the argument of CedeFloor.
-	cededFloorShare float64
+	// division is the argument of CedeFloor. isFloorDivided is true if divideUnspentFloor has run for the present split.
+	division       FloorDivision
+	isFloorDivided bool
 	// lastFloorClaim is the last slot in which its cells did not wait for another server's credit.
 	lastFloorClaim clock.Instant
 	// These four are from the last reports of the cells.
@@ -186,7 +187,7 @@ type rates struct {
 func (pool *Pool) reportUsage(now clock.Instant, shard int, usage CellUsage) rates {
 	pool.lockAt(now)
 	defer pool.mutex.Unlock()
-	if viewerWeight := pool.sumCells().ViewerWeight + pool.siblingViewerWeight; usage.HasMembers && (viewerWeight > 0 || pool.cededFloorShare > 0) {
+	if viewerWeight := pool.sumCells().ViewerWeight + pool.siblingViewerWeight; usage.HasMembers && (viewerWeight > 0 || pool.division.getCededShare() > 0) {
 		usage.Weight = max(usage.Weight, minCopyWeight, min(minMeshWeightShare*viewerWeight, maxCopyWeight))
 	}
 	pool.cells[shard], pool.deliveredBytes = usage, pool.deliveredBytes+usage.DeliveredBytes

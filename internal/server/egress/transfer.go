@@ -98,8 +98,13 @@ func (pool *Pool) DistributeIncome(now clock.Instant, buffer []byte) []byte {
 	ownFloor := pool.mintFloor(own.AttendeeCount)
 	credit := math.Floor(capUsage * pool.config.CapShare * pool.deliveredBytes)
 	if now.Sub(pool.lastMint) > maxTransferAge {
-		credit = 0 // The process was paused.
+		credit, pool.isFloorDivided = 0, false // The process was paused, and the partner may have taken the whole floor.
 	}
+	isSplit := pool.division.PartnerShare > 0
+	if isSplit && !pool.isFloorDivided {
+		pool.history.divideUnspentFloor(pool.division)
+	}
+	pool.isFloorDivided = isSplit
 	pool.lastMint, pool.deliveredBytes, pool.mintedCredit = now, 0, pool.mintedCredit+uint64(credit)
 	room := pool.history.computeHeadroom()
 	if room.hasCredit {
@@ -190,10 +195,11 @@ func (pool *Pool) mintFloor(attendeeCount int) (ownFloor float64) {
 		return 0
 	}
 	pool.mintedSlot = pool.history.slotIndex
-	ownFloor = (1 - pool.cededFloorShare) * floorUsage * floorBytesPerSecond * SlotDuration.Seconds() / float64(len(pool.siblings))
+	ownFloor = (1 - pool.division.getCededShare()) * floorUsage * floorBytesPerSecond * SlotDuration.Seconds() / float64(len(pool.siblings))
 	for age := range slotCount {
 		slot := pool.history.getSlot(age)
 		slot.advancedFloor, slot.floor = slot.advancedFloor+advancedFloorShare*ownFloor, slot.floor+(1-advancedFloorShare)*ownFloor
+		slot.cededShare = pool.division.getCededShare()
 	}
 	pool.history.getSlot(0).floor += getAttendeeFloor(attendeeCount)
 	return ownFloor

@@ -51,6 +51,8 @@ type windowSlot struct {
 	overheadBytes float64
 	// borrowedBytes are unspent floor of the siblings, and lentBytes the same for them.
 	borrowedBytes, lentBytes float64
+	// cededShare of the slot's advanced floor, and cededBytes of the window that starts with it, belong to the partner; see FloorDivision.
+	cededShare, cededBytes float64
 	// attendeeCount is the region's.
 	attendeeCount int
 	// hasAllSiblings is true if every sibling was heard, so that regionCredit is complete.
@@ -166,7 +168,7 @@ func (history *windowHistory) computeHeadroom() headroom {
 		sentBytes += history.getSlot(age).sentBytes - history.getSlot(age).borrowedBytes + history.getSlot(age+transferSlotCount).lentBytes
 		// The income that a window has yet to receive covers the rest of its queue. What an earlier forecast had beyond the
 		// present one is in sentBytes by now.
-		usedBytes := sentBytes + (1-remainingShare)*(history.getSlot(age).queuedBytes+min(history.getSlot(age).overheadBytes, overheadBytes))
+		usedBytes := sentBytes + history.getSlot(age).cededBytes + (1-remainingShare)*(history.getSlot(age).queuedBytes+min(history.getSlot(age).overheadBytes, overheadBytes))
 		room.capBytes, room.pacedBytes = min(room.capBytes, limit-usedBytes), min(room.pacedBytes, pacedLimit-usedBytes)
 		neededBytes := remainingShare * (history.getSlot(age).queuedBytes + essentialRate*WindowDuration.Seconds())
 		optionalBytes = min(optionalBytes, limit-usedBytes-max(neededBytes-max(expected.floor-received.floor, 0), essentialRate*essentialMargin.Seconds()))

@@ -21,12 +21,12 @@ func (machine *Machine) updateEgress(now clock.Instant) {
 	// The cells report at the start of a slot, so the tick after that has their newest delivery.
 	machine.nextLimitTime = now.Add(egress.SlotDuration - time.Duration(now)%egress.SlotDuration + time.Millisecond)
 	machine.assignments.SetFloorUse(machine.config.Pool.GetFloorUse(now))
-	machine.config.Pool.CedeFloor(machine.assignments.GetCededFloorShare(now))
+	machine.config.Pool.CedeFloor(machine.assignments.GetFloorDivision(now))
 	machine.buffer = machine.config.Pool.DistributeIncome(now, append(machine.buffer[:0], transferType))
 	machine.links.BroadcastMessage(machine.links.GetSiblings(), machine.buffer)
 	for _, guest := range machine.guests {
 		guest.assignments.SetFloorUse(guest.Pool.GetFloorUse(now))
-		guest.Pool.CedeFloor(guest.assignments.GetCededFloorShare(now))
+		guest.Pool.CedeFloor(guest.assignments.GetFloorDivision(now))
 		machine.buffer = guest.Pool.DistributeIncome(now, append(machine.buffer[:0], guestType, guest.Region, transferType))
 		machine.links.BroadcastMessage(machine.links.GetSiblings(), machine.buffer)
 	}

@@ -114,6 +114,7 @@ type viewerSet struct {
 	planner  *loadPlanner
 
 	viewerList        []*Viewer
+	reservations      viewerReservations
 	levelCounts       [stripe.LevelCount]int
 	nextAdvance       clock.Instant
 	earlyRetryLimiter ratelimit.Limiter
@@ -133,18 +134,23 @@ func (viewers *viewerSet) noteAudio(now clock.Instant, stream media.StreamID, co
 	}
 }
 
-// AdmitViewer debits the page and the handshake of a viewer that AddViewer would accept now. It keeps no
-// state, since the viewer may never connect. Its error is a *ViewerRefusal.
+// AdmitViewer debits the page and the handshake of a viewer, and reserves the budget for its audio for viewerReservationDuration.
+// Its error is a *ViewerRefusal.
 func (viewers *viewerSet) AdmitViewer(now clock.Instant, config ViewerConfig) error {
-	_, err := viewers.checkViewer(now, &config, viewerAdmissionBytes)
-	if err == nil {
-		viewers.gate.spendBudget(viewerAdmissionBytes)
+	site, err := viewers.checkViewer(now, &config)
+	if err != nil {
+		return err
 	}
-	return err
+	if !viewers.hasRoomForViewer() || !viewers.budget.CanSpend(now, egress.PicturePriority, viewerAdmissionBytes) {
+		return viewers.refuseViewer(site)
+	}
+	viewers.gate.spendBudget(viewerAdmissionBytes)
+	viewers.reservations.addReservation(now, config.Claims.Subject)
+	return nil
 }
 
-// checkViewer returns the site of a viewer for whose audio and handshakeBytes the budget has room.
-func (viewers *viewerSet) checkViewer(now clock.Instant, config *ViewerConfig, handshakeBytes int) (*SiteStatistics, error) {
+// checkViewer returns the site of a viewer that the cell may feed.
+func (viewers *viewerSet) checkViewer(now clock.Instant, config *ViewerConfig) (*SiteStatistics, error) {
 	viewers.beginEvent(now)
 	if reason := viewers.getUnavailableReason(); reason != "" {
 		return nil, viewers.newRetryRefusal(reason)
@@ -153,23 +159,30 @@ func (viewers *viewerSet) checkViewer(now clock.Instant, config *ViewerConfig, h
 		return nil, &ViewerRefusal{Reason: err.Error()}
 	}
 	entry, _ := viewers.subnets.Lookup(config.Address)
-	site := viewers.audience.getSiteStatistics(entry.Site)
-	audioLoad := viewers.tracker.GetServerLoad() + float64((len(viewers.viewerList)+1)*viewerAudioRate)
-	hasTokens := handshakeBytes == 0 || viewers.budget.CanSpend(now, egress.PicturePriority, handshakeBytes)
-	if audioLoad > viewerAudioShare*viewers.planner.getForecastAllowance() || !hasTokens {
-		viewers.counters.Refusals++
-		site.Refusals++
-		return nil, viewers.newRetryRefusal("the server's egress budget has no room for another viewer without the agent")
-	}
-	return site, nil
+	return viewers.audience.getSiteStatistics(entry.Site), nil
+}
+
+// hasRoomForViewer reports whether the plan has room for the audio of one more viewer, beside those that have a reservation.
+func (viewers *viewerSet) hasRoomForViewer() bool {
+	viewerCount := len(viewers.viewerList) + viewers.reservations.countReservations(viewers.now) + 1
+	return viewers.tracker.GetServerLoad()+float64(viewerCount*viewerAudioRate) <= viewerAudioShare*viewers.planner.getForecastAllowance()
+}
+
+func (viewers *viewerSet) refuseViewer(site *SiteStatistics) *ViewerRefusal {
+	viewers.counters.Refusals++
+	site.Refusals++
+	return viewers.newRetryRefusal("the server's egress budget has no room for another viewer without the agent")
 }
 
 // AddViewer feeds a viewer that has connected after AdmitViewer, at the highest level that the budget is
-// expected to carry. Its error is a *ViewerRefusal.
+// expected to carry. The budget refuses it only after its reservation has expired. Its error is a *ViewerRefusal.
 func (viewers *viewerSet) AddViewer(now clock.Instant, config ViewerConfig) (*Viewer, error) {
-	site, err := viewers.checkViewer(now, &config, 0)
+	site, err := viewers.checkViewer(now, &config)
 	if err != nil {
 		return nil, err
+	}
+	if !viewers.reservations.takeReservation(now, config.Claims.Subject) && !viewers.hasRoomForViewer() {
+		return nil, viewers.refuseViewer(site)
 	}
 	viewer := &Viewer{cell: viewers.cellState, config: config, site: site, maxLevel: stripe.FullLevel, account: viewers.ledger.OpenAccount()}
 	viewer.playout = playout.New(&viewers.store, viewerPlayer{viewer}, viewers.config.Settings.Playout.Delay)

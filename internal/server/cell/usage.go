@@ -68,9 +68,10 @@ func (cell *Cell) findSilentAddresses() map[netip.Addr]bool {
 // publishUsage reports to the server's egress.Pool and egress.MeetingBudget.
 func (cell *Cell) publishUsage() {
 	raisedRate := cell.planner.getRaisedDeliveryRate()
+	raisedBytes := raisedRate * tickInterval.Seconds()
 	queuedBytes, overheadBytes := cell.streams.accountStreams()
 	cell.budget.ReportUsage(cell.now, egress.CellUsage{
-		DeliveredBytes: cell.ledger.TakeFreshBytes() + raisedRate*tickInterval.Seconds(), Weight: cell.getWeight(),
+		DeliveredBytes: cell.ledger.TakeFreshBytes() + raisedBytes, RaisedBytes: raisedBytes, Weight: cell.getWeight(),
 		AttendeeCount: cell.planner.reportCount, ArrivalCount: cell.members.arrivalCount, QueuedBytes: float64(queuedBytes), OverheadBytes: float64(overheadBytes),
 		EssentialRate: cell.streams.getEssentialRate(), BacklogBytes: cell.tracker.GetBacklogBytes(),
 		ViewerWeight: cell.getViewerWeight(), HasGroup: cell.assigner.hasGroup(), HasMembers: cell.tracker.GetMemberCount() > 0,

@@ -38,6 +38,8 @@ type PoolConfig struct {
 type CellUsage struct {
 	// DeliveredBytes is the credible delivery that attendees have reported since the last CellUsage.
 	DeliveredBytes float64
+	// RaisedBytes is the part of it that stands for the share which an operator has added to the cap.
+	RaisedBytes float64
 	// AttendeeCount counts the attendees that have reported in the last second. ArrivalCount counts those that have entered
 	// the region since the last CellUsage.
 	AttendeeCount, ArrivalCount int
@@ -79,10 +81,10 @@ type Pool struct {
 	cells   []CellUsage
 	// siblings is indexed by server. The element of this server is not used.
 	siblings []sibling
-	// deliveredBytes is the delivery that has not been minted yet, and mintedCredit the total that has.
-	deliveredBytes      float64
-	mintedCredit        uint64
-	startTime, lastMint clock.Instant
+	// deliveredBytes and its part raisedBytes have not been minted yet. mintedCredit is the total that has.
+	deliveredBytes, raisedBytes float64
+	mintedCredit                uint64
+	startTime, lastMint         clock.Instant
 	// silenceStarts holds the result of NoteSilence for each source, or 0.
 	silenceStarts [downtimeSourceCount]clock.Instant
 	// wasSilent is true if both sources show that the previous process ended before every open window and its credit.
@@ -190,7 +192,7 @@ func (pool *Pool) reportUsage(now clock.Instant, shard int, usage CellUsage) rat
 	if viewerWeight := pool.sumCells().ViewerWeight + pool.siblingViewerWeight; usage.HasMembers && (viewerWeight > 0 || pool.division.getCededShare() > 0) {
 		usage.Weight = max(usage.Weight, minCopyWeight, min(minMeshWeightShare*viewerWeight, maxCopyWeight))
 	}
-	pool.cells[shard], pool.deliveredBytes = usage, pool.deliveredBytes+usage.DeliveredBytes
+	pool.cells[shard], pool.deliveredBytes, pool.raisedBytes = usage, pool.deliveredBytes+usage.DeliveredBytes, pool.raisedBytes+usage.RaisedBytes
 	// The floor of a window counts its largest audience, so an arrival raises that of every open window in full.
 	for age := 0; usage.ArrivalCount > 0 && age <= windowSlotCount; age++ {
 		pool.history.getSlot(age).floor += getAttendeeFloor(usage.ArrivalCount)

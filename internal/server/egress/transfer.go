@@ -105,7 +105,8 @@ func (pool *Pool) DistributeIncome(now clock.Instant, buffer []byte) []byte {
 		pool.history.divideUnspentFloor(pool.division)
 	}
 	pool.isFloorDivided = isSplit
-	pool.lastMint, pool.deliveredBytes, pool.mintedCredit = now, 0, pool.mintedCredit+uint64(credit)
+	kept := income{credit: credit, regionCredit: credit, raisedCredit: credit * pool.raisedBytes / max(pool.deliveredBytes, 1)}
+	pool.lastMint, pool.deliveredBytes, pool.raisedBytes, pool.mintedCredit = now, 0, 0, pool.mintedCredit+uint64(credit)
 	room := pool.history.computeHeadroom()
 	if room.hasCredit {
 		own.Weight += pool.getQueueWeight()
@@ -154,7 +155,6 @@ func (pool *Pool) DistributeIncome(now clock.Instant, buffer []byte) []byte {
 		sharedFloor, advancedShare = min(sharedFloor, (1-advancedFloorShare-keptFloorShare)*ownFloor), 0
 	}
 	pool.room.capBytes -= sharedFloor // addIncome computes the room again.
-	kept := income{credit: credit, regionCredit: credit}
 	for index := range pool.siblings {
 		other := &pool.siblings[index]
 		previous := other.sent

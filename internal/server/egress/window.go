@@ -28,19 +28,21 @@ type income struct {
 	advancedFloor, floor, credit float64
 	// regionCredit is what all servers are known to have minted.
 	regionCredit float64
+	// raisedCredit is the credit that this server has minted for CellUsage.RaisedBytes. It counts before regionCredit passes the floor.
+	raisedCredit float64
 }
 
 func (own income) addIncome(other income, factor float64) income {
 	return income{
 		own.advancedFloor + factor*other.advancedFloor, own.floor + factor*other.floor,
-		own.credit + factor*other.credit, own.regionCredit + factor*other.regionCredit,
+		own.credit + factor*other.credit, own.regionCredit + factor*other.regionCredit, own.raisedCredit + factor*other.raisedCredit,
 	}
 }
 
 // getLimit returns what the income pays for in a time in which the region's floor is regionFloor. It never falls
 // when income is added, so a window that is within its limit stays so.
 func (own income) getLimit(regionFloor float64) float64 {
-	return own.advancedFloor + own.floor + own.credit*max(0, 1-regionFloor/max(own.regionCredit, 1))
+	return own.advancedFloor + own.floor + max(own.credit*max(0, 1-regionFloor/max(own.regionCredit, 1)), min(own.raisedCredit, own.credit))
 }
 
 type windowSlot struct {
@@ -121,7 +123,7 @@ func (own income) getSustainableRate(regionFloorRate float64) float64 {
 	for age := 1.0; age <= window; age++ {
 		creditAge := min(age+creditLead, window)
 		received := income{
-			own.advancedFloor * min(age+floorLead, window), own.floor * age, own.credit * creditAge, own.regionCredit * creditAge,
+			own.advancedFloor * min(age+floorLead, window), own.floor * age, own.credit * creditAge, own.regionCredit * creditAge, own.raisedCredit * creditAge,
 		}
 		sustainableRate = min(sustainableRate, received.getLimit(regionFloorRate*window)/age)
 	}
@@ -172,7 +174,7 @@ func (history *windowHistory) computeHeadroom() headroom {
 		room.capBytes, room.pacedBytes = min(room.capBytes, limit-usedBytes), min(room.pacedBytes, pacedLimit-usedBytes)
 		neededBytes := remainingShare * (history.getSlot(age).queuedBytes + essentialRate*WindowDuration.Seconds())
 		optionalBytes = min(optionalBytes, limit-usedBytes-max(neededBytes-max(expected.floor-received.floor, 0), essentialRate*essentialMargin.Seconds()))
-		expected.credit, expected.regionCredit = received.credit, received.regionCredit
+		expected.credit, expected.regionCredit, expected.raisedCredit = received.credit, received.regionCredit, received.raisedCredit
 		room.debtBytes = max(room.debtBytes, usedBytes-max(limit, expected.getLimit(regionFloor)))
 		if age == 0 {
 			room.depthBytes, room.newestBytes, room.hasCredit = pacedLimit, limit, received.regionCredit > regionFloor

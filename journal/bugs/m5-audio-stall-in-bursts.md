@@ -48,7 +48,8 @@ At full size, 8 seeds then had audio under 90% for 8 or 9 s and no violation, as
 - Measuring fewer uplinks, together with the smaller reserve behind a reverse proxy: the seeds starved, and the cell became unfunded.
 - Treating every backlog of pages as a burst: at 60 joins a second, three times as many waited.
 
-**Test.** `TestReportsOfWaitingAttendeesDoNotTrimTheCreditOfThoseWhoPlay` and those of `tracker/first_cohort_test.go`. The whole burst takes 14 minutes of processor time, and is not in CI.
+**Test.** `TestReportsOfWaitingAttendeesDoNotTrimTheCreditOfThoseWhoPlay` (6), those of `tracker/first_cohort_test.go` (1), `TestStrongUplinksBecomeSeedsOfAFirstCohortThatHasWeakerSeeds` (2),
+`TestHandshakesOfABurstWaitForTheAdmissionOfWaitingMembers` (3) and those of `cell/first_cohort_internal_test.go` (4 and 5). Each fails without its change. The whole burst takes 14 minutes of processor time, and is not in CI.
 
 **Cost.** Each speaker is asked for a key frame once a second for about 4 s. Small offices get main video about 4 s later. In those seconds, false reports are trimmed
 among the admitted members alone, as they already were while the others waited for their handshakes.

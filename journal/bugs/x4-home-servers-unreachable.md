@@ -51,7 +51,7 @@ An agent now asks by HTTP first ([n-region2](n-region2-agent-waits-for-the-fallb
 
 - In a partition neither side can tell whether the other is sending, and a fallback region must assume that it is not, or a failover would have no budget. Halving both floors
   for good would fix that, and halve what the floor carries. `TestSplitRegionUsesOneFloorWhileItsFallbackRegionIsCutOff` is marked.
-- The two accounts learn of each other's use a second late, and paused servers keep the floor of their pause. So the sum is not bounded by construction, as it is between siblings.
+- The two accounts learn of a split, and of each other's share, a few tenths of a second apart. [n-weak1](n-weak1-egress-cap.md) divides what both had minted before it.
 - A page that is new cannot tell such an outage from a queue of handshakes, and waits 15 s. Firefox's HTTP requests wait in that queue too. `TestNewPageUsesTheFallbackRegionWhileItCannotReachItsServers` is marked: its pages get audio 20 s after they join.
 - A direct viewer is fed by the fallback region's own cells while the guest cells are on standby, and so is charged to that region.
 

@@ -21,3 +21,4 @@ Six of those seeds still fail. Four were read, and their measured time falls int
   [A larger share for the guests](x4-home-servers-unreachable.md#the-floor-of-a-failover) made it worse.
 - In seeds 7000441, 7001058 and 7002065 an attendee on TCP took a stall of its long path for a narrow downlink. It stayed at audio for as long as it used the fallback region, and 3 to 4 s more.
   Resetting the level at the return would save only those seconds, and cost a really narrow link a second overload, so it was not built. `TestAttendeeOnTCPRegainsThePictureAfterAStallInTheFallbackRegion` is marked.
+  It has the first of those seeds, since the others have passed from [the division of the floor](n-weak1-egress-cap.md) on. That change does not address this cause.

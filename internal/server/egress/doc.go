@@ -12,6 +12,8 @@
 // region's credit, which is at least R. So the servers together send at most the greater of the floor and the credit. A
 // restarted server is one more term of that sum, with no income from before its start.
 //
+// A fallback region has a second account for the same attendees. While both have some, they divide the floor; see FloorDivision.
+//
 // The credit for a share that an operator has added to the cap counts beside the floor, even while R is under F.
 //
 // A server that awaits credit also borrows floor that its siblings have debited like egress.

@@ -24,6 +24,15 @@ func (pool *Pool) CedeFloor(division FloorDivision) {
 	pool.division = division
 }
 
+// updateDivision follows the minting of the floor, so that a split also divides that of a pause.
+func (pool *Pool) updateDivision() {
+	isSplit := pool.division.PartnerShare > 0
+	if isSplit && !pool.isFloorDivided {
+		pool.history.divideUnspentFloor(pool.division)
+	}
+	pool.isFloorDivided = isSplit
+}
+
 // divideUnspentFloor runs when a split begins. Until then both accounts have minted the floor that neither has spent, and the
 // floor that windows count in advance. Each keeps only its share of both.
 func (history *windowHistory) divideUnspentFloor(division FloorDivision) {

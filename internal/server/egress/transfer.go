@@ -100,11 +100,7 @@ func (pool *Pool) DistributeIncome(now clock.Instant, buffer []byte) []byte {
 	if now.Sub(pool.lastMint) > maxTransferAge {
 		credit, pool.isFloorDivided = 0, false // The process was paused, and the partner may have taken the whole floor.
 	}
-	isSplit := pool.division.PartnerShare > 0
-	if isSplit && !pool.isFloorDivided {
-		pool.history.divideUnspentFloor(pool.division)
-	}
-	pool.isFloorDivided = isSplit
+	pool.updateDivision()
 	kept := income{credit: credit, regionCredit: credit, raisedCredit: credit * pool.raisedBytes / max(pool.deliveredBytes, 1)}
 	pool.lastMint, pool.deliveredBytes, pool.raisedBytes, pool.mintedCredit = now, 0, 0, pool.mintedCredit+uint64(credit)
 	room := pool.history.computeHeadroom()

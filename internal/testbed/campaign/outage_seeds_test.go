@@ -66,12 +66,12 @@ func TestProgrammeHasTheKeyFrameOfTheOnlyPicture(t *testing.T) {
 
 func TestAttendeeBehindAProxyRegainsThePictureAfterOutages(t *testing.T) {
 	t.Parallel()
-	checkSeedsPass(t, 6100323, 7000453)
+	checkSeedsPass(t, 6100323, 7000453, 7001058)
 }
 
 func TestAttendeeOnTCPRegainsThePictureAfterAStallInTheFallbackRegion(t *testing.T) {
 	t.Parallel()
-	checkSeedsPass(knownbug.ExpectFailure(t, "n-outage4", `problems\n  liveness_picture: attendee-\d+ \(region0, proxy\) .*\nexpected none$`), 7001058)
+	checkSeedsPass(knownbug.ExpectFailure(t, "n-outage4", `problems\n  liveness_picture: attendee-\d+ \(region0, proxy\) .*\nexpected none$`), 7000441)
 }
 
 func TestExportNamesFramesBeforeACommandBetweenTwoRebootsOfACutOffRegion(t *testing.T) {

@@ -124,10 +124,14 @@ groups:
         annotations:
           summary: "Region {{ $labels.region }} has fewer than two healthy recordings."
           runbook: runbooks.md#meshrelayrecordingatrisk
+      # A start counts damage before the first scrape, which increase does not see.
       - alert: MeshrelayFilesDamaged
         expr: |
           (
             increase(meshrelay_recording_damaged_files_total[15m]) + increase(meshrelay_control_log_damaged_files_total[15m]) > 0
+            or
+            meshrelay_recording_damaged_files_total + meshrelay_control_log_damaged_files_total > 0
+              and on (instance) time() - process_start_time_seconds < 15 * 60
           ) * on (instance) group_left (server, region) meshrelay_server_info
         labels: {severity: warning}
         annotations:

@@ -199,3 +199,23 @@ tests:
         exp_alerts:
           - exp_labels: {server: europe-1, subject: S, severity: critical}
             exp_annotations: {summary: "Writes of europe-1 to S fail or hang.", runbook: "runbooks.md#meshrelaydiskstalled"}
+  # europe-1 starts after 30 minutes, and counts a damaged file before its first scrape. europe-2 starts without one.
+  - interval: 1m
+    input_series:
+      - {series: 'meshrelay_server_info{instance="a",server="europe-1",region="europe"}', values: _x30 1x30}
+      - {series: 'meshrelay_server_info{instance="b",server="europe-2",region="europe"}', values: _x30 1x30}
+      - {series: 'process_start_time_seconds{instance="a"}', values: _x30 1795x30}
+      - {series: 'process_start_time_seconds{instance="b"}', values: _x30 1795x30}
+      - {series: 'meshrelay_recording_damaged_files_total{instance="a"}', values: _x30 1x30}
+      - {series: 'meshrelay_recording_damaged_files_total{instance="b"}', values: _x30 0x30}
+      - {series: 'meshrelay_control_log_damaged_files_total{instance="a"}', values: _x30 0x30}
+      - {series: 'meshrelay_control_log_damaged_files_total{instance="b"}', values: _x30 0x30}
+    alert_rule_test:
+      - eval_time: 32m
+        alertname: MeshrelayFilesDamaged
+        exp_alerts:
+          - exp_labels: {instance: a, server: europe-1, region: europe, severity: warning}
+            exp_annotations: {summary: "Server europe-1 has found damaged files.", runbook: "runbooks.md#meshrelayfilesdamaged"}
+      - eval_time: 50m
+        alertname: MeshrelayFilesDamaged
+        exp_alerts: []

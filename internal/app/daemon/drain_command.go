@@ -34,6 +34,10 @@ func requestDrain(ctx context.Context, client console.Client, request console.Dr
 	for reason := ""; ; {
 		err := client.StartDrain(ctx, request)
 		problem, isProblem := errors.AsType[*httpapi.Problem](err)
+		if err != nil && !isProblem && timeutil.SleepUnlessDone(ctx, lockProbeRetryDelay) { // A server that reopens briefly has no listener.
+			err = client.StartDrain(ctx, request)
+			problem, isProblem = errors.AsType[*httpapi.Problem](err)
+		}
 		switch {
 		case isProblem && problem.Status == http.StatusConflict:
 			return fmt.Errorf("%w; --force drains it anyway", err)

@@ -66,6 +66,11 @@ func (attendee *Attendee) dialBackup() {
 	if isFound && connection.isStream {
 		cell = connection.cells.skipUnansweredServers(cell)
 	}
+	if isFound && connection.primary == nil && connection.refusedServers.Contains(cell.Server) {
+		if other, hasOther := connection.cells.findNextCell(cell.Server, connection.refusedServers); hasOther {
+			cell = other // An outage records no failure, and only a second server can confirm or overrule the refusal.
+		}
+	}
 	if isFound {
 		connection.backup = attendee.dialServer(cell)
 	}

@@ -23,6 +23,8 @@ const (
 	streamDialBurst = 3 * streamDialCost
 	// defaultRoundTrip applies before the first clock sample.
 	defaultRoundTrip = 80 * time.Millisecond
+	// maxFallbackRoundTrip exceeds the round trip to the other side of the earth.
+	maxFallbackRoundTrip = 450 * time.Millisecond
 )
 
 // connection is the primary server, which tracks this attendee, and the backup.
@@ -134,6 +136,14 @@ func (attendee *Attendee) getRoundTrip() time.Duration {
 		return min(estimator.GetSmoothedRoundTrip(), estimator.GetMinRoundTrip()+50*time.Millisecond)
 	}
 	return defaultRoundTrip
+}
+
+// getDialRoundTrip returns the round trip to the servers that the attendee dials. Samples of its own region say nothing about the fallback region.
+func (attendee *Attendee) getDialRoundTrip() time.Duration {
+	if connection := &attendee.connection; connection.cells.isInFallbackRegion() && !connection.hasFallbackSamples {
+		return maxFallbackRoundTrip
+	}
+	return attendee.getRoundTrip()
 }
 
 // selectServer makes link the server for rescues, leases and planned stripes.

@@ -116,7 +116,7 @@ func (attendee *Attendee) superviseOutage() {
 		attendee.sampleDelivery()
 	}
 	if !state.isWaiting() {
-		timeout := max(minSearchInterval, handshakeRoundTripCount*attendee.getRoundTrip(), attendee.now.Sub(state.startTime)/searchBackoffDivisor)
+		timeout := max(minSearchInterval, handshakeRoundTripCount*attendee.getDialRoundTrip(), attendee.now.Sub(state.startTime)/searchBackoffDivisor)
 		hasNoAnswer := attendee.isConnecting(connection.primary) && (connection.backup == nil || attendee.isConnecting(connection.backup))
 		if state.signTime != 0 || !hasNoAnswer || connection.discovery.expectsUDP || attendee.now.Sub(connection.primary.dialTime) < timeout {
 			return

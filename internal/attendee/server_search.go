@@ -42,7 +42,7 @@ func (attendee *Attendee) superviseServerSearch() {
 	search := &connection.serverSearch
 	step := firstSearchStep
 	if connection.sampleCount > 0 {
-		step = handshakeRoundTripCount*attendee.getRoundTrip() + answerSlack
+		step = handshakeRoundTripCount*attendee.getDialRoundTrip() + answerSlack
 	}
 	switch {
 	case attendee.outage.isWaiting() && attendee.now.Sub(attendee.outage.waitStart) > failoverDelay || !attendee.outage.isWaiting() && !attendee.isSearchNeeded():
@@ -83,11 +83,13 @@ func (attendee *Attendee) listSearchedServers() []uint8 {
 	return servers
 }
 
-// takeSearchResult replaces the backup by server, which has answered a probe, if the search has sent that.
+// takeSearchResult replaces the backup by server, which has answered a probe, if the search has sent that, or a regionSearch beside a silent
+// primary. Only the latter probes the assigned servers.
 func (attendee *Attendee) takeSearchResult(server uint8) {
 	connection := &attendee.connection
 	cell := connection.cells.getCellOnServer(server)
-	if !slices.Contains(connection.serverSearch.endpoints, attendee.getEndpoint(cell)) || !attendee.isSearchNeeded() || attendee.leaveTime != 0 {
+	wasProbed := slices.Contains(connection.serverSearch.endpoints, attendee.getEndpoint(cell)) || connection.search.startTime != 0 && connection.primary.isEstablished()
+	if !wasProbed || !attendee.isSearchNeeded() || attendee.leaveTime != 0 {
 		return
 	}
 	if connection.refusedServers.Contains(server) {

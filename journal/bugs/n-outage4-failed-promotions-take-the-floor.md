@@ -21,4 +21,12 @@ Six of those seeds still fail. Four were read, and their measured time falls int
   [A larger share for the guests](x4-home-servers-unreachable.md#the-floor-of-a-failover) made it worse.
 - In seeds 7000441, 7001058 and 7002065 an attendee on TCP took a stall of its long path for a narrow downlink. It stayed at audio for as long as it used the fallback region, and 3 to 4 s more.
   Resetting the level at the return would save only those seconds, and cost a really narrow link a second overload, so it was not built. `TestAttendeeOnTCPRegainsThePictureAfterAStallInTheFallbackRegion` is marked.
-  It has the first of those seeds, since the others have passed from [the division of the floor](n-weak1-egress-cap.md) on. That change does not address this cause.
+  It has all three seeds, since any change of timing moves the stall from one to another.
+
+## Two attempts at the stall
+
+After a loss, TCP on the long path delivers 10 to 16 kB/s for a moment. Cells that have only their floor refuse the padding that would correct that estimate. Neither attempt was kept.
+
+- Resetting the level at the return, if the downlink had no limit before, raised the picture of 7001058 and 7002065 from 0% to 34% and 40%. The limit is 50%.
+- Ignoring the first second of overloads on TCP to the fallback region passed both seeds. After the next change of the floor, 7002065 had two stalls 3.3 s apart and failed again.
+  A downlink of 400 kbit/s shows its overloads 2.5 to 3 s apart too, so their timing cannot tell the two apart. Six such links were limited 3 s later, and had 22% of their audio instead of 41% for 4 s.

@@ -30,14 +30,20 @@
 
 **Test.** `TestSupplierThatRejoinsAfterARemovalDropsTheRemovedAttendeeInTime`.
 
-**Open.** A supplier that reaches no server cannot be told. A server that has restarted does not know that the removal is recent, and cutting its wait short for any removal would break the links of every recovery.
-In seed 8000804 the removed attendee played for 13.5 s. `TestSupplierDropsARemovedAttendeeInTimeAfterARestartOfAllServers` is marked.
+**The removed attendee never learned of it.** In seed 8000804 it played for 13.5 s after a restart of all servers. A refusal is final once two servers agree, and in an outage it dialed the same one for ever.
+So would an attendee that one server refuses because of a wrong clock. It now dials another. `TestRemovedAttendeeLearnsOfThatAfterARestartOfAllServers` shows it, and it costs nothing.
+
+**Open.** An attendee that reaches no server, or ignores them, is stopped only by its supplier. That seed's removal was complete 2.4 s before the restart, and the suppliers had been cut off. A cell cannot tell the removed consumer
+from those that have yet to join, and the floor pays for their handshakes only over 12 s. So the promise needs either a cut of all those links, which ends the recovery of a large region, or
+a consumer's identity at its supplier, which is a new part of the protocol. Neither was built. `TestSupplierDropsARemovedAttendeeInTimeAfterARestartOfAllServers` is marked.
 
 ## n-outage8
 
 Seed 7200301 is [fixed](n-outage8-two-regions-with-equal-logs.md).
 
 ## Not fixed in the checker
+
+Most of these were [traced later](n-campaign13-delivery-seeds.md).
 
 Seed 7200225 reports `backbone_duplicate` for a speaker whose only running server is blocked for it alone. Seed 8000594 has `cross_region_peer`, and 8000568 misses its limits with a fallback region 169 ms away. Neither was traced.
 

@@ -101,11 +101,15 @@ func (restorer *stageRestorer) advance(simulation *simulator.Simulation) {
 	switch {
 	case !producer.IsIdle():
 	case restorer.hasGivenCommands:
-		restorer.isDone = true
-		return
+		// A command that was complete can be lost with all disks, which the producer finds out later.
+		requests := restorer.listRequests(producer, false)
+		restorer.isDone = len(requests) == 0
+		for _, request := range requests {
+			producer.InsistOnCommand(request)
+		}
 	default:
 		restorer.hasGivenCommands = true
-		for _, request := range restorer.listRequests(producer) {
+		for _, request := range restorer.listRequests(producer, true) {
 			producer.InsistOnCommand(request)
 		}
 	}
@@ -115,7 +119,7 @@ func (restorer *stageRestorer) advance(simulation *simulator.Simulation) {
 }
 
 // listRequests repeats nothing that was accepted and not lost, and reverts nothing that was refused.
-func (restorer *stageRestorer) listRequests(producer *simulator.Producer) (requests []simulator.Request) {
+func (restorer *stageRestorer) listRequests(producer *simulator.Producer, includesReversals bool) (requests []simulator.Request) {
 	trial, startsWaiting := restorer.trial, false
 	addMissing := func(request simulator.Request) {
 		if !producer.HasCommand(request, false) {
@@ -138,7 +142,7 @@ func (restorer *stageRestorer) listRequests(producer *simulator.Producer) (reque
 		}
 		switch request := (simulator.Request{Kind: control.MoveOnStage, Target: host}); {
 		case trial.isRemoved(host):
-		case wasGiven(control.MoveBackstage) || wasGiven(control.MuteSpeaker):
+		case includesReversals && (wasGiven(control.MoveBackstage) || wasGiven(control.MuteSpeaker)):
 			requests = append(requests, request)
 		case startsWaiting:
 			addMissing(request)

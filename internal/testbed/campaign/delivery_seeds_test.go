@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"example.com/meshrelay/internal/testbed/campaign"
-	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
@@ -35,9 +34,9 @@ func TestSupplierThatRejoinsAfterARemovalDropsTheRemovedAttendeeInTime(t *testin
 	checkFaultsPass(t, 8000804, 30, 40, 54)
 }
 
-func TestSupplierDropsARemovedAttendeeInTimeAfterARestartOfAllServers(t *testing.T) {
+func TestRemovedAttendeeLearnsOfThatAfterARestartOfAllServers(t *testing.T) {
 	t.Parallel()
-	checkSeedsPass(knownbug.ExpectFailure(t, "n-removal2", `problems\n  removed_admitted: count is 1; at 2\d\.\d+ s attendee 1 .*\nexpected none$`), 8000804)
+	checkSeedsPass(t, 8000804)
 }
 
 // An attendee in the fallback region has a neighbor at home, and the notice of the end has not arrived yet.

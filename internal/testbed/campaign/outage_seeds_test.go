@@ -71,7 +71,7 @@ func TestAttendeeBehindAProxyRegainsThePictureAfterOutages(t *testing.T) {
 
 func TestAttendeeOnTCPRegainsThePictureAfterAStallInTheFallbackRegion(t *testing.T) {
 	t.Parallel()
-	checkSeedsPass(knownbug.ExpectFailure(t, "n-outage4", `problems\n  liveness_picture: attendee-\d+ \(region0, proxy\) .*\nexpected none$`), 7000441)
+	checkSeedsPass(knownbug.ExpectFailure(t, "n-outage4", `problems\n  liveness_picture: attendee-\d+ \(region0, proxy\) .*\nexpected none$`), 7000441, 7001058, 7002065)
 }
 
 func TestExportNamesFramesBeforeACommandBetweenTwoRebootsOfACutOffRegion(t *testing.T) {

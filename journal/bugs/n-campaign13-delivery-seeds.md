@@ -1,0 +1,31 @@
+# n-campaign13: the failing seeds of delivery
+
+**Found by** the campaign. [The first note](n-campaign13-remaining-seeds.md) lists the seeds.
+
+## Faults of the relay
+
+- A distant fallback region was not reached on TCP: [n-fallback12](n-fallback12-handshake-with-a-distant-fallback-region.md).
+- Frames off air: [n-outage2](n-outage2-media-from-before-the-notice.md) and [n-outage10](n-outage10-command-at-a-cut-off-server.md).
+- In 9100214 the only running server answered three probes of an attendee, which did not dial it and then left for the fallback region. That server was its assigned backup,
+  which the search for other servers leaves out, and had failed it a second before. An answer to the region's search now replaces the backup too. It costs nothing.
+  `TestAttendeeDialsTheOnlyServerThatAnswersItsProbe` shows it.
+
+## Faults of the campaign
+
+**A participant that is blocked from the last server.** In 9100178, 9100595, 9000621, 7200225, 8000594 and 8100733 all servers but one are down, and `block_peer` keeps one speaker or attendee from that one.
+It has no path to its region, so the fallback region is right. The campaign reported `cross_region_peer`, or `backbone_duplicate` for the only copy of that speaker's media.
+It now permits the fallback region to that participant, while all usable servers are blocked for it. In 9001253 a partition delays the first start of all servers to 1.5 s, which now counts as a lost region too.
+
+**An unready server was excused too long.** Any earlier partition or restart excused it for the rest of the trial. Now a cut link does so for 2 s after it has healed, and its own fault until it has been ready again.
+`TestFallbackRegionIsPermittedOnlyWithoutAUsableServer` has both directions.
+
+**A lost command was not repeated.** In 9001314 both servers lose their disks, and with them a complete move on stage. The testbed's producer noticed that 2 s after it had restored the stage, and now repeats it then.
+
+## Open
+
+- In 9500123 an office's supplier is blocked from the last server and moves to the fallback region. Its consumers follow the signer of its manifests without trying their backup, which works. They play meanwhile.
+  `TestConsumerTriesItsBackupBeforeItFollowsItsSupplierToTheFallbackRegion` is marked.
+- No picture behind a proxy is [n-outage4](n-outage4-failed-promotions-take-the-floor.md#two-attempts-at-the-stall).
+- 9100523 splits an audience during a cut of the backbone, which is [X4](x4-home-servers-unreachable.md#what-remains).
+- 8100443 is [described earlier](n-outage8-further-delivery-seeds.md).
+- Seeds below 8000000 keep their fallback region within 70 ms, since tests replay their trials. Three of them also run at a greater distance.

@@ -99,7 +99,7 @@ func (service *Service) postVote(current call) (any, error) {
 	if body.Revision != nil {
 		vote.Revision, vote.HasRevision = *body.Revision, body.ClientID != ""
 	}
-	now, err := service.readRequestTime() // Only that time orders the votes of different clients.
+	now, err := service.readRequestTime(current) // Only that time orders the votes of different clients.
 	if err != nil {
 		return nil, err
 	}

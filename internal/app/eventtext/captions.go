@@ -86,7 +86,7 @@ func (service *Service) postCaption(current call) (any, error) {
 	if len(subject) > auth.MaxSubjectBytes {
 		return nil, httpapi.NewProblem(http.StatusBadRequest, "speaker has %d bytes, expected at most %d", len(subject), auth.MaxSubjectBytes)
 	}
-	if _, err := service.readRequestTime(); err != nil && !isRemoval {
+	if _, err := service.readRequestTime(current); err != nil && !isRemoval {
 		return nil, err
 	}
 	// Without start_time, only the request's arrival dates the words, and that can precede now by queuedDuration.

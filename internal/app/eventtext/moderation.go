@@ -83,7 +83,7 @@ func (service *Service) postSettings(current call) (any, error) {
 	if err := current.readBody(&body); err != nil {
 		return nil, err
 	}
-	now, err := service.readRequestTime()
+	now, err := service.readRequestTime(current)
 	if err != nil {
 		return nil, err
 	}
@@ -97,7 +97,7 @@ func (service *Service) patchQuestion(current call) (any, error) {
 	if err := current.readBody(&body); err != nil {
 		return nil, err
 	}
-	now, err := service.readRequestTime()
+	now, err := service.readRequestTime(current)
 	if err != nil {
 		return nil, err
 	}

@@ -79,8 +79,9 @@ type call struct {
 	control *control.Snapshot
 	// readTime precedes the wait for the commands that the server missed in a pause.
 	readTime time.Time
-	// queuedDuration is Config.GetQueuedDuration from before that wait, in which the server can be paused again. It is 0 without a wait.
+	// queuedDuration and hasJustResumed are the results of Config from before that wait, which can outlast them. Without a wait they are zero.
 	queuedDuration time.Duration
+	hasJustResumed bool
 }
 
 func (current call) readBody(target any) error {
@@ -142,7 +143,7 @@ func (service *Service) authorizeCall(current *call, roles []auth.Role) (err err
 		return err
 	}
 	if service.config.IsResuming() {
-		current.queuedDuration = service.config.GetQueuedDuration(time.Since(current.readTime))
+		current.queuedDuration, current.hasJustResumed = service.config.GetQueuedDuration(time.Since(current.readTime)), service.config.HasJustResumed()
 	}
 	if err := httpapi.DelayRequest(current.request, service.config.IsResuming); err != nil {
 		return err
@@ -173,9 +174,9 @@ func (service *Service) resetBoard() {
 
 // readRequestTime returns the Unix milliseconds that order a request among those on other servers. It refuses a request that may
 // have waited out a pause, since its sender can have given up and sent a later one.
-func (service *Service) readRequestTime() (int64, error) {
+func (service *Service) readRequestTime(current call) (int64, error) {
 	now := time.Now()
-	if service.config.HasJustResumed() {
+	if current.hasJustResumed || service.config.HasJustResumed() {
 		return 0, errPaused
 	}
 	return now.UnixMilli(), nil

@@ -27,6 +27,30 @@ const (
 // first chunk followed the meeting's end. No seal lists that chunk, so a region that lacks it cannot tell whether another has it.
 const AfterEndKind = SpoolStartKind + 1
 
+// firstWrittenKind plus the kind of a recorded stream is that of no recorded stream. In OnAirReport.EarlierChunks it has a prefix of that
+// stream which ends with an on-air chunk, and which an earlier start had saved or written to its disk. It closes no epoch.
+const firstWrittenKind = AfterEndKind + 1
+
+// NewWrittenMarks returns the marks that name prefixes as saved or written.
+func NewWrittenMarks(prefixes ranges.Set) (marks ranges.Set) {
+	for _, part := range prefixes {
+		part.Stream.Kind += firstWrittenKind
+		marks.AddRange(part)
+	}
+	return marks
+}
+
+// GetWrittenChunks is the inverse of NewWrittenMarks. It ignores the other elements of earlierChunks.
+func GetWrittenChunks(earlierChunks ranges.Set) (prefixes ranges.Set) {
+	for _, part := range earlierChunks {
+		if part.Stream.Kind >= firstWrittenKind && (part.Stream.Kind - firstWrittenKind).IsRecorded() {
+			part.Stream.Kind -= firstWrittenKind
+			prefixes.AddRange(part)
+		}
+	}
+	return prefixes
+}
+
 // BacklogKind is the highest that a stream ID can encode. In OnAirReport.Chunks, each of its counters stands for a period on air that ended before
 // the encoder had delivered any of its frames. Like an on-air chunk, it needs a later report that ends the period.
 const BacklogKind media.Kind = 15

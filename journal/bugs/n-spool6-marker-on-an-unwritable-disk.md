@@ -13,3 +13,10 @@
 **Cost.** Each start creates `meshrelay-spool-UID` in the temporary directory.
 
 **Test.** `TestSpeakerWarnsAfterACrashOnADiskThatTakesNoFile`, on real processes.
+
+**A spool that cannot be listed.** That start showed a contact, which closed an offline turn in the unlisted files. It now reports an unread spool if the epoch log has an earlier start, and leaves a [mark file](n-spool7-damaged-end-of-a-spool.md)
+with which the next start withdraws that report. Without the condition, a browser that has no storage at all would keep every export at 3. If that disk takes no file either, only the speaker's removal ends the 3.
+`TestUnlistedSpoolKeepsTheExportUnverifiedUntilItIsListed`.
+
+**Why the rest has no exact rule.** Take a speaker who loses the network and every writable path at time T. In one history it crashes at T, and in the other 5 s later. No packet and no byte differs, and the first export is whole.
+A marker from the start that a clean exit removes is in both, and would give 3 after every crash. `TestCrashAfterAnOfflineTurnOnADiskThatTakesNoFileKeepsTheExportUnverified` is marked.

@@ -10,7 +10,14 @@
 
 **Cost.** That report comes up to one write later, about 100 ms. A recording of an earlier release exits with 3 if a speaker crashed within 150 ms after such a report, and lost unsaved chunks.
 
-**Open: an offline turn whose files are emptied.** No server knows of that turn, and a start that crashed before its first write also leaves an empty or torn file. A bound on the damaged bytes was rejected: it misses a
-truncation, and one torn key frame can be larger than seconds of audio. An exact rule needs the epoch log to record which epochs have written chunks, which was not built.
+**An offline turn whose files are emptied, cut or deleted.** No server knows of that turn, and a start that crashed before its first write also leaves an empty or torn file. A bound on the damaged bytes was rejected: it misses a
+truncation, and one torn key frame can be larger than seconds of audio. The same held for an outage in the middle of a turn.
 
-**Test.** `TestTruncatedSpoolDoesNotShortenAReportedTurn`. `TestEmptiedSpoolOfAnOfflineTurnKeepsTheExportUnverified` is marked.
+**Fix.** The missing fact is now recorded. While a written on-air chunk stays unsaved for 0.5 s, the spool keeps a file `marks-…` with the prefixes that have reached the disk. The next start reports them, and the
+export expects those chunks. The servers decide, so a stale file is harmless. The marks close no epoch: as ordinary `EarlierChunks` they would have turned a 3 into a 0 after a restore. So they can only lower a status.
+
+**Cost.** Two small synced writes a second during an outage, and none otherwise. Reports have three more kinds of mark. An offline start counts as on air until a server says otherwise, so the loss of such a spool gives 3 also if the speaker was backstage.
+
+**What remains.** The file is up to 0.5 s behind, and first written after up to 1 s. If it is removed with the chunks, the disk equals that of a speaker who captured nothing.
+
+**Test.** `TestTruncatedSpoolDoesNotShortenAReportedTurn`, `TestEmptiedSpoolOfAnOfflineTurnKeepsTheExportUnverified`, `TestDamagedSpoolOfUnsavedMediaKeepsTheExportUnverified` and `TestMarkFileExistsOnlyWhileMediaStaysUnsaved`.

@@ -11,6 +11,7 @@ import (
 	"example.com/meshrelay/internal/driver/durable"
 	"example.com/meshrelay/internal/driver/native"
 	"example.com/meshrelay/internal/recording/epochlog"
+	"example.com/meshrelay/internal/recording/spool"
 )
 
 // selectDefaultSpoolDirectory returns the directory with name in the user's profile or, if that is not writable, in a
@@ -83,7 +84,8 @@ func moveSpoolFiles(source, target string) error {
 	}
 	defer targetLock.Release()
 	epochLogs, _ := fs.Glob(os.DirFS(source), epochlog.FileNamePrefix+"*") // Only a malformed pattern is an error.
-	names := append(listSpoolFiles(source), epochLogs...)
+	markFiles, _ := fs.Glob(os.DirFS(source), spool.MarkFileNamePrefix+"*")
+	names := slices.Concat(listSpoolFiles(source), epochLogs, markFiles)
 	for _, name := range names {
 		data, err := os.ReadFile(filepath.Join(source, name))
 		if err != nil {

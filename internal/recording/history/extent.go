@@ -158,7 +158,7 @@ func (extent *Extent) getReportedChunks() (chunks ranges.Set) {
 	for _, reported := range extent.reported {
 		chunks.AddSet(reported)
 	}
-	return slices.DeleteFunc(chunks, isMark)
+	return slices.DeleteFunc(chunks, isMark).GetUnion(recording.GetWrittenChunks(extent.reported[airClosed]))
 }
 
 func isMark(part ranges.Range) bool { return !part.Stream.Kind.IsRecorded() }
@@ -191,6 +191,7 @@ func (extent *Extent) FindUnfinishedSources(held ranges.Set, restored RestoredSp
 	expected.AddSet(extent.getReportedChunks())
 	// The on-air chunks of a report that ends a period were saved or on the speaker's disk. A first chunk can be off air.
 	written := slices.DeleteFunc(extent.reported[recording.AirPaused].GetUnion(ended), func(part ranges.Range) bool { return isMark(part) || part.End == 1 })
+	written.AddSet(recording.GetWrittenChunks(extent.reported[airClosed]))
 	unfinished := limitSources(limitSources(expected, closed), ended).GetUnion(written).GetDifference(held).GetDifference(extent.getFirstChunksAfterEnd())
 	paused, isClosed := extent.reported[recording.AirPaused].GetUnion(ended), extent.findClosedSources(restored)
 	// A server that missed a pause notes no report of the next period on air, but the chunks show it.

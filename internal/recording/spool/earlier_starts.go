@@ -42,11 +42,20 @@ func (queue *fileQueue) getQueuedStartMarks() (marks ranges.Set) {
 	return marks
 }
 
+// getUnreadableMarks returns the recording.UnreadStartCounter marks of the files that this start cannot read or list. A failed listing
+// hides no file unless an earlier start is known.
+func (spool *Spool) getUnreadableMarks() ranges.Set {
+	if queue := &spool.files; queue.hasFailedListing && spool.config.GetPreviousEpoch != nil && spool.config.GetPreviousEpoch() != 0 {
+		return ranges.Set{{Stream: queue.listingStream, First: recording.UnreadStartCounter, End: recording.UnreadStartCounter + 1}}
+	}
+	return spool.files.unreadableStarts
+}
+
 // getEarlierChunks returns recording.OnAirReport.EarlierChunks once no file waits to be read.
 func (spool *Spool) getEarlierChunks() ranges.Set {
 	queue := &spool.files
-	if len(queue.unreadableStarts) > 0 {
-		return queue.unreadableStarts
+	if marks := spool.getUnreadableMarks(); len(marks) > 0 {
+		return marks
 	}
 	chunks := slices.Clone(queue.earlierOnAirChunks)
 	for _, prefix := range queue.earlierChunks {
@@ -57,7 +66,7 @@ func (spool *Spool) getEarlierChunks() ranges.Set {
 			chunks.AddCounter(media.StreamID{Speaker: spool.config.Speaker, Epoch: epoch, Kind: recording.EmptySpoolKind}, 0)
 		}
 	}
-	return chunks.GetUnion(queue.earlierStarts)
+	return chunks.GetUnion(queue.earlierStarts).GetUnion(queue.earlierMarks)
 }
 
 // getLossMark replaces getEarlierChunks after a loss, which can be that of an epoch of which no server knows.
@@ -72,7 +81,7 @@ func (spool *Spool) getLossMark() (mark ranges.Set) {
 
 // HasReadEarlierFiles reports whether every file of the earlier starts was read without an error.
 func (spool *Spool) HasReadEarlierFiles() bool {
-	return spool.air.hasReadSpool && len(spool.files.unreadableStarts) == 0
+	return spool.air.hasReadSpool && len(spool.getUnreadableMarks()) == 0
 }
 
 // HasEarlierChunks reports whether chunks of an earlier start, or from before startTime, can be unsaved.

@@ -88,21 +88,33 @@ type fileQueue struct {
 	keepsEarlierFiles bool
 	keptNames         []string
 	diskError         string
+	// marks has no name if the polls have no reports. earlierMarks has the contents of the markFile of each earlier start.
+	marks                markFile
+	earlierMarks         ranges.Set
+	loadingMarkFileCount int
+	// listingStream is that of the marks which state whether a listing of the files has succeeded since this start's has failed.
+	listingStream    media.StreamID
+	hasFailedListing bool
 }
 
 func (queue *fileQueue) startListing(env node.Environment, config Config) {
 	queue.env, queue.entries = env, make(map[chunkID]*entry)
-	queue.namePrefix = fmt.Sprintf("spool-%016x-%04x-", uint64(segment.GetMeetingID(config.Meeting)), uint16(config.Speaker))
+	owner := fmt.Sprintf("%016x-%04x-", uint64(segment.GetMeetingID(config.Meeting)), uint16(config.Speaker))
+	queue.namePrefix = "spool-" + owner
 	queue.startNonce = env.Random.Uint32()
 	queue.startID = fmt.Sprintf("%08x%08x", uint32(env.GetWallTime().Unix()), queue.startNonce)
 	if env.Disk == nil {
 		return
 	}
 	queue.isListing, queue.keepsEarlierFiles = true, config.GetAirState != nil
+	if queue.keepsEarlierFiles {
+		queue.marks.name = MarkFileNamePrefix + owner + queue.startID
+	}
+	queue.listingStream = media.StreamID{Speaker: config.Speaker, Epoch: getStartEpoch(queue.startID + "-"), Kind: recording.SpoolStartKind}
 	env.Disk.Submit(node.DiskRequest{Operation: node.DiskList}, func(now clock.Instant, result node.DiskResult) {
 		queue.isListing, queue.startTime = false, now
 		queue.noteDiskResult("list", result.Err)
-		if result.Err != nil {
+		if queue.hasFailedListing = result.Err != nil; queue.hasFailedListing {
 			queue.noteDamage(queue.namePrefix+"*", result.Err)
 		}
 		var earlier []*file
@@ -111,6 +123,8 @@ func (queue *fileQueue) startListing(env node.Environment, config Config) {
 				start := media.StreamID{Speaker: config.Speaker, Epoch: getStartEpoch(info.Name), Kind: recording.SpoolStartKind}
 				queue.earlierStarts.AddCounter(start, recording.ReadStartCounter)
 				earlier = append(earlier, &file{name: info.Name, start: start, unsavedBytes: max(info.SizeBytes, 1), isOnDisk: true})
+			} else if strings.HasPrefix(info.Name, MarkFileNamePrefix+owner) {
+				queue.loadMarkFile(info.Name)
 			}
 		}
 		queue.files = append(earlier, queue.files...)
@@ -231,6 +245,8 @@ func (queue *fileQueue) discardAll() {
 		queue.dropFile(target)
 	}
 	queue.files = nil
+	queue.marks.written, queue.marks.previous = nil, nil
+	queue.removeMarkFile()
 	queue.releaseEarlierFiles()
 }
 
@@ -370,7 +386,7 @@ func (queue *fileQueue) writeFile(now clock.Instant, target *file) {
 		request.Data = segment.AppendHeader(nil, target.salt)
 	}
 	request.Data = target.appendRecords(request.Data)
-	addedBytes := target.addedBytes
+	addedBytes, onAirPrefixes := target.addedBytes, target.getOnAirPrefixes()
 	target.isOnDisk, queue.isBusy = true, true
 	if target == queue.current {
 		queue.nextWriteTime = now.Add(WriteInterval)
@@ -386,6 +402,7 @@ func (queue *fileQueue) writeFile(now clock.Instant, target *file) {
 			queue.nextWriteTime = now.Add(writeRetryInterval)
 		} else {
 			target.syncedBytes = addedBytes
+			queue.marks.written.AddSet(onAirPrefixes)
 		}
 	})
 }

@@ -59,7 +59,7 @@ func (spool *Spool) updateEarlierReport(now clock.Instant) {
 }
 
 func (queue *fileQueue) hasUnreadFiles() bool {
-	return queue.isListing || slices.ContainsFunc(queue.files, (*file).isUnread)
+	return queue.isListing || queue.loadingMarkFileCount > 0 || slices.ContainsFunc(queue.files, (*file).isUnread)
 }
 
 func (source *file) isUnread() bool { return !source.isLoaded && source.unsavedCount == 0 }

@@ -335,6 +335,7 @@ func (spool *Spool) HandleTimeout(now clock.Instant) {
 	if now >= spool.getPollTime() {
 		spool.recheckDeferredChunks(now)
 		spool.files.maintainFiles(now)
+		spool.files.updateMarkFile(now)
 		spool.updateEarlierReport(now)
 		spool.pollServers(now)
 	}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/app/archive"
-	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/link"
 )
 
@@ -52,6 +51,5 @@ func TestEmptiedSpoolOfAnOfflineTurnKeepsTheExportUnverified(t *testing.T) {
 	publisher.disk.RestoreSnapshot(files)
 	publisher.startIdleProgram(2 * resendTime)
 	result := cluster.exportBackups(cluster.takeBackups())
-	cluster.t = knownbug.ExpectFailure(t, "n-spool7", `^the export is complete with the problems \[\], expected unverified`)
 	result.checkStatus(archive.Unverified, "")
 }

@@ -42,6 +42,8 @@ type file struct {
 type Disk struct {
 	// IsFull makes every write fail, an append after a part of its data.
 	IsFull bool
+	// FailsListing makes node.DiskList fail.
+	FailsListing bool
 	// ExtraLatency is added to every request.
 	ExtraLatency time.Duration
 	// Spill, if not nil, holds the large files.
@@ -75,6 +77,9 @@ func (disk *Disk) ExecuteRequest(request *node.DiskRequest) node.DiskResult {
 	target := disk.files[request.Name]
 	switch request.Operation {
 	case node.DiskList:
+		if disk.FailsListing {
+			return newFailure("list", request, syscall.EIO)
+		}
 		return node.DiskResult{Files: disk.listFiles()}
 	case node.DiskAppend:
 		return disk.appendData(request, target)

@@ -14,4 +14,6 @@ A note counts a guest up to 2 s after the key frame at which their picture start
 
 **Test.** `TestProgrammeFollowsARegionsAttendeesToItsFallbackRegion`, and the seed in `TestProgrammeHasTheKeyFrameOfTheOnlyPicture`.
 
-**Open.** Seed 8100295 lacks one key frame 1 s after its start. It was not traced. `TestProgrammeHasTheFirstKeyFrameOfTheOnlyPicture` is marked.
+**Open.** Seed 8100295 lacks one key frame 1 s after its start. All three servers of the region start the turn of a distant speaker with its key frame at 0.978 s, and the backbone is cut 50 ms later. Their own speaker's key frame
+of 0.999 s had already gone out, and attendees see a frozen picture until that speaker's next one at 2.266 s. The programme has the distant speaker for that time, as the servers' notes say: it cuts where a turn starts.
+The checker excuses such a cut only if the old picture stays away for 3 s. A fix needs notes of what attendees could decode, which servers do not have; the checker was not changed. `TestProgrammeHasTheFirstKeyFrameOfTheOnlyPicture` is marked.

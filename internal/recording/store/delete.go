@@ -183,7 +183,11 @@ func (store *Store) writeTombstone(log *meetingLog, done func(err error)) {
 	log.isTombstoneDirty = false
 	request := node.DiskRequest{Operation: node.DiskReplace, Name: log.getFileName(segment.TombstoneFile),
 		Data: segment.EncodeTombstone(log.tombstone)}
+	chunks := slices.Clone(log.tombstone.Chunks)
 	store.env.Disk.Submit(request, func(_ clock.Instant, result node.DiskResult) {
+		if result.Err == nil {
+			log.durablyDeleted = chunks
+		}
 		log.isTombstoneDirty = log.isTombstoneDirty || result.Err != nil
 		log.storedTombstone = describeMetadata(request.Data, result.Err)
 		done(result.Err)

@@ -65,6 +65,7 @@ func (store *Store) recoverMetadata(now clock.Instant, names []segment.FileName,
 			var tombstone segment.Tombstone
 			tombstone, err = segment.ParseTombstone(result.Data)
 			store.applyTombstone(log, tombstone)
+			log.durablyDeleted = tombstone.Chunks
 			log.storedTombstone = describeMetadata(result.Data, err)
 		} else {
 			var ledger segment.Ledger

@@ -85,6 +85,8 @@ type meetingLog struct {
 	ledger           ledgerState
 	seal             sealState
 	tombstone        segment.Tombstone
+	// durablyDeleted has the chunks of the tombstone on the disk.
+	durablyDeleted ranges.Set
 	// storedLedger and storedTombstone describe the files after the last read or write that has completed.
 	storedLedger, storedTombstone storedMetadata
 	// isTombstoneDirty is true until the tombstone is submitted to the disk.
@@ -217,8 +219,8 @@ func (store *Store) answerPoll(now clock.Instant, speaker media.SpeakerID, poll 
 	store.buffer = protocol.Acknowledgment{
 		SendTime: poll.SendTime,
 		Health:   store.getHealth(now),
-		// A deleted chunk is acknowledged, so that the speaker does not keep it.
-		Durable: poll.Chunks.GetDifference(store.current.getLackedChunks(poll.Chunks)),
+		// A deleted chunk is acknowledged, so that the speaker does not keep it. A power loss can undo a deletion that is only in memory.
+		Durable: poll.Chunks.GetIntersection(store.current.durable).GetUnion(poll.Chunks.GetIntersection(store.current.durablyDeleted)),
 		Missing: poll.Chunks.GetDifference(store.current.accepted),
 
 		IsReportDurable: store.current.isDeleted() || store.recorder.HasDurableReports(store.current.durable),

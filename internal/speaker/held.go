@@ -39,7 +39,7 @@ func (speaker *Speaker) writeHeldFrames(now clock.Instant) {
 	var chunks []media.Chunk
 	for _, frame := range speaker.heldFrames[state.frameCount:] {
 		id, counter := media.StreamID{Epoch: state.epoch, Speaker: speaker.id, Kind: frame.Kind}, &state.nextCounters[frame.Kind]
-		chunks = append(chunks, frame.buildChunks(id, *counter, speaker.stage.getFrameMark(&frame.Frame))...)
+		chunks = append(chunks, frame.buildChunks(id, *counter, speaker.limitGuestMark(speaker.stage.getFrameMark(&frame.Frame)))...)
 		if observer, isObserved := speaker.config.Observer.(ProvisionalObserver); isObserved {
 			observer.NoteProvisionalFrame(now, id, *counter, &frame.Frame, frame.bodies)
 		}
@@ -47,6 +47,15 @@ func (speaker *Speaker) writeHeldFrames(now clock.Instant) {
 	}
 	state.frameCount = len(speaker.heldFrames)
 	speaker.spool.WriteProvisionalChunks(chunks)
+}
+
+// limitGuestMark keeps a guest backstage until a server has had an epoch of theirs, in this start or an earlier one. A guest whom the control
+// log does not name then has no on-air media, so an export need not wait for them.
+func (speaker *Speaker) limitGuestMark(mark media.Mark) media.Mark {
+	if speaker.isGuest && speaker.highestEpoch == 0 && !speaker.epochLinks.log.HadOnlineEpoch() {
+		return max(mark, media.Backstage)
+	}
+	return mark
 }
 
 func (speaker *Speaker) holdFrame(now clock.Instant, frame splitFrame) {

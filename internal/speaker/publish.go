@@ -153,6 +153,7 @@ func (speaker *Speaker) numberFrame(now clock.Instant, frame splitFrame, isLive 
 	if mark != media.OnAir && speaker.stage.wasDelayedFromAir(&frame.Frame) {
 		mark, isLive = media.OnAir, false
 	}
+	mark = speaker.limitGuestMark(mark)
 	isRepeatedPicture := frame.Kind == media.MainVideo && frame.Repeat != media.Original
 	if isRepeatedPicture && mark != media.OnAir && speaker.stage.gate.GetMark(frame.Kind, frame.CaptureTime) == media.OnAir {
 		speaker.withheldTime = now

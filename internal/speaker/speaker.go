@@ -113,6 +113,8 @@ type Speaker struct {
 	thumbnails []monitor
 	// isMonitor is true for a producer's token, with which the program only receives.
 	isMonitor bool
+	// isGuest is true for the token of an invitation.
+	isGuest bool
 
 	// epoch is 0 until epochTime, which the first feedback sets. originTime has the timestamp 0.
 	epoch                 media.Epoch
@@ -153,6 +155,7 @@ func New(now clock.Instant, env node.Environment, config Config) *Speaker {
 	claims, _ := auth.ReadClaims(config.Token)
 	speaker := &Speaker{env: env, config: config, id: claims.Speaker, originTime: now.Add(-maxCaptureAge), nextTickTime: now, sender: newSender(now), monitor: monitor{player: config.Player}}
 	speaker.isIdle, speaker.isMonitor = config.IsIdle, claims.Role == auth.Producer
+	speaker.isGuest = auth.IsGuestSubject(claims.Subject)
 	for _, player := range config.ThumbnailPlayers {
 		speaker.thumbnails = append(speaker.thumbnails, monitor{player: player})
 	}

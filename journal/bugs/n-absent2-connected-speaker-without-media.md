@@ -12,5 +12,16 @@
 
 **Test.** The tests in `absent_speaker_test.go` have the status.
 
-**Open.** A load script that brings guests on stage who never connect, and returns them to the audience, gets 3 from every export, backup and restore, also on 2b49a263. Nothing is missing there,
-but the servers cannot tell it from a guest who spoke offline. No fix was attempted.
+**A guest who never connected.** A load script that brings such guests on stage, and returns them to the audience, got 3 from every export, backup and restore. The servers could not tell that from a guest who spoke offline.
+
+**Fix.** The two histories now have the same recording. A guest's program marks its frames as backstage until a server has had one of its epochs, in that start or an earlier one. Until then its page says "Connecting", and
+nobody hears the guest. So a guest whom the control log never names has no on-air media, and the export does not wait for them.
+Refusing `move_on_stage` for such a guest was rejected, since the API documents commands by subject before a connection. Speakers keep their offline first start, which can be a planned talk.
+
+**Cost.** A guest whom an API call puts on stage before any connection, and who then speaks offline, is only in `--raw-chunks`. So is a guest who reloads offline without ever having joined, or in a browser that has lost its storage.
+One history still gives a false 0: the first connection lasts under two round trips, the server that would name the guest gets no ping with the epoch, and the guest reloads offline, speaks and never returns.
+
+**Test.** `TestGuestWhoNeverReachedAServerHasNoOnAirMedia` and `TestGuestWhoReachedAServerKeepsTheirOfflineMedia`.
+
+**Open.** A speaker who never connects, or anybody who connects without media and leaves on air, gives the servers the same packets as one who then publishes offline. A 0 for the first is a false 0 for the second, as in
+[n-offline1](n-offline1-return-without-a-connection.md), so the status stays 3. `TestExportIsCompleteAfterASpeakerWithoutMediaHasLeftOnAir` is marked.

@@ -2,6 +2,7 @@ package auth
 
 import (
 	"crypto/ed25519"
+	"encoding/hex"
 	"slices"
 	"strings"
 
@@ -19,6 +20,13 @@ const (
 // IsGuest reports whether claims have the form of a guest's.
 func IsGuest(claims Claims) bool {
 	return claims.Role == Speaker && claims.Speaker >= FirstGuestSpeakerID && strings.HasPrefix(claims.Subject, GuestSubjectPrefix) && !IsAddress(claims.Subject)
+}
+
+// IsGuestSubject reports whether subject has the form that an invitation gives: GuestSubjectPrefix and 4 bytes in hexadecimal.
+func IsGuestSubject(subject string) bool {
+	suffix, hasPrefix := strings.CutPrefix(subject, GuestSubjectPrefix)
+	id, err := hex.DecodeString(suffix)
+	return hasPrefix && err == nil && len(id) == 4
 }
 
 // SelectTokenKeys returns the keys that may have signed token: those of servers.GetTokenKeys, and for a guest's claims also

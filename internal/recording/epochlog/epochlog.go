@@ -218,6 +218,11 @@ func (log *Log) HasEpoch(epoch media.Epoch) bool {
 	return slices.ContainsFunc(log.listStarts(), func(start programStart) bool { return start.epoch == epoch })
 }
 
+// HadOnlineEpoch reports whether a start or a clock step before the current one has had an epoch from a server.
+func (log *Log) HadOnlineEpoch() bool {
+	return slices.ContainsFunc(log.earlier, func(start programStart) bool { return start.epoch != 0 && !start.epoch.IsOffline() })
+}
+
 // NeedsEpoch reports whether the previous start ended in an offline epoch, and the current one has no epoch to link it to.
 func (log *Log) NeedsEpoch() bool {
 	for index, start := range log.earlier {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/livechunk"
 	"example.com/meshrelay/internal/protocol/media"
@@ -22,7 +23,7 @@ const maxReadingAge = time.Second
 func (rule *Rule) FindAbsentSpeakers(extent *Extent, hasDeletedHistory bool, restored RestoredSpeakers) []string {
 	subjects, contactEnds, hasNotes := map[string]bool{}, map[Source]uint32{}, map[ClockID]bool{}
 	for _, entry := range rule.entries {
-		if entry.Subject != "" && entry.Kind.IsOnAir() && !rule.final.IsRemoved(entry.Subject) {
+		if entry.Subject != "" && entry.Kind.IsOnAir() && !rule.final.IsRemoved(entry.Subject) && !rule.isUnadmittedGuest(entry.Subject) {
 			subjects[entry.Subject] = true
 		}
 	}
@@ -56,6 +57,12 @@ func (rule *Rule) FindAbsentSpeakers(extent *Extent, hasDeletedHistory bool, res
 		return hasLaterTimestamp(extent.lastOnAirTimestamps, subject, start) ||
 			!restored.HasSubject(subject) && hasLaterTimestamp(contactEnds, subject, cmp.Or(end, start))
 	})
+}
+
+// isUnadmittedGuest reports whether subject is a guest's that no server has named. Such a guest's program marks every frame as backstage.
+func (rule *Rule) isUnadmittedGuest(subject string) bool {
+	return auth.IsGuestSubject(subject) &&
+		!slices.ContainsFunc(rule.entries, func(entry control.Entry) bool { return entry.Kind == control.NameSpeaker && entry.Subject == subject })
 }
 
 // ListConnectedSources returns the sources of subject whose clock a server has noted.

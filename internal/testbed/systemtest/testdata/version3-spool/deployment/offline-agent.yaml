@@ -1,0 +1,3 @@
+version: 1
+deployment_file: deployment.yaml
+region: europe

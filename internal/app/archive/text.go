@@ -73,7 +73,7 @@ func (archive *Archive) ReadTextRecords(ctx context.Context, verdict *Verdict, v
 	for _, state := range archive.sources {
 		if state.listing.HasText {
 			data, err := state.source.ReadText(ctx, archive.meeting)
-			if err == nil && !state.listing.IsRunning {
+			if err == nil {
 				data, err = textlog.RedactFile(data, board.AddRecordName) // Another source can have masked the same vote.
 			}
 			if union.Damage = nil; err == nil {

@@ -54,12 +54,15 @@ type directoryCopy struct {
 	CopyOptions
 	verdict  Verdict
 	text     copiedText
+	replays  copiedReplays
 	region   string
 	meetings map[segment.MeetingID]*copiedMeeting
 	// installation is the copy of the installation's log.
 	installation control.File
 	// removalEntries has the removals in the copied logs of all meetings.
 	removalEntries []control.Entry
+	// writtenSizes is the segment.Identity.BackupFiles of the copy. It is nil in a restore.
+	writtenSizes map[string]int64
 }
 
 // CopyDirectory backs up or restores a data directory, and checks each meeting's chunks against its ledger. After an error
@@ -71,7 +74,10 @@ func CopyDirectory(ctx context.Context, options CopyOptions) (Verdict, error) {
 	}
 	job := &directoryCopy{
 		CopyOptions: options, verdict: Verdict{Status: Complete}, region: identity.GetRegionName(), meetings: map[segment.MeetingID]*copiedMeeting{},
-		text: copiedText{expected: options.Siblings.text, isRestore: options.IsRestore},
+		text: copiedText{expected: options.Siblings.text, isRestore: options.IsRestore}, replays: copiedReplays{},
+	}
+	if !options.IsRestore {
+		job.listWrittenFiles()
 	}
 	earlierDigests := GetEarlierLogDigests(options.Source, "")
 	// Ledgers and indexes precede the segments that they describe. The control logs follow those, so that they have every
@@ -84,7 +90,7 @@ func CopyDirectory(ctx context.Context, options CopyOptions) (Verdict, error) {
 	job.checkInstallationLog()
 	job.warnOfRestoredSchedule(time.Now())
 	job.addKnownMeetings()
-	if err := cmp.Or(job.writeTombstones(), job.writeSiblingReports(), job.writeSiblingChoices()); err != nil {
+	if err := cmp.Or(job.checkBackupFiles(identity.BackupFiles), job.writeTombstones(), job.writeSiblingReports(), job.writeSiblingChoices()); err != nil {
 		return Verdict{}, err
 	}
 	for _, id := range slices.Sorted(maps.Keys(job.meetings)) {
@@ -95,8 +101,10 @@ func CopyDirectory(ctx context.Context, options CopyOptions) (Verdict, error) {
 			return Verdict{}, err
 		}
 	}
+	identity.BackupFiles = job.writtenSizes
+	identityFile := segment.EncodeIdentity(identity)
 	for _, name := range segment.IdentityFileNames {
-		if err := job.WriteFile(name, segment.EncodeIdentity(identity)); err != nil {
+		if err := options.WriteFile(name, identityFile); err != nil {
 			return Verdict{}, err
 		}
 	}
@@ -175,6 +183,7 @@ func (job *directoryCopy) readFile(ctx context.Context, path string, name segmen
 	case path == control.InstallationFileName:
 		job.installation, err = control.ParseFile(data)
 	}
+	job.replays.addFile(path, data)
 	err = cmp.Or(err, job.text.addFile(path, data, job.region))
 	if meeting, isLog := textlog.ParseFilePath(path); isLog && err == nil && hasSignature(job.getMeeting(segment.GetMeetingID(meeting)).ledger.Seal, job.region) {
 		return job.text.addExpectation(meeting, data)
@@ -207,6 +216,7 @@ func (job *directoryCopy) checkMeeting(id segment.MeetingID) {
 		return
 	}
 	job.text.compareMeeting(&job.verdict, id, name, job.region)
+	job.checkReplay(meeting.state)
 	switch {
 	case missingCount > 0:
 		job.verdict.AddProblem(Incomplete, "meeting %s lacks %d acknowledged chunks; another server of region %s can have them", name, missingCount, job.region)

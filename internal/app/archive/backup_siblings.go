@@ -97,6 +97,7 @@ func (refiller *Refiller) FetchSiblingLogs(ctx context.Context) (SiblingLogs, er
 	if ownError == nil { // A server that does not run receives nothing.
 		waitForText(waitCtx, refiller.Files, logs.text)
 		logs.waitForCommands(waitCtx, refiller.Files)
+		waitForReplays(waitCtx, refiller.Files)
 	}
 	return logs, err
 }

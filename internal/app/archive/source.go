@@ -85,6 +85,9 @@ func (source DirectorySource) ListFiles(_ context.Context, meeting string) (List
 	if err != nil {
 		return Listing{}, fmt.Errorf("expected a server's data directory: %w", err)
 	}
+	if _, isListed := listing.Identity.BackupFiles[textlog.MarkerPath]; isListed { // A partial transfer can lack the marker and the text.
+		listing.SealsText = listing.HasText || !listing.Control.predatesText()
+	}
 	return listing, nil
 }
 

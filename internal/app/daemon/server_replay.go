@@ -6,15 +6,13 @@ import (
 	"path/filepath"
 	"slices"
 
+	"example.com/meshrelay/internal/app/archive"
 	"example.com/meshrelay/internal/app/replay"
 	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/deployment"
 	"example.com/meshrelay/internal/server/ingest"
 )
-
-// replayDirectoryName is the subdirectory of the data directory that holds the replays.
-const replayDirectoryName = "replays"
 
 func (process *Server) mountReplays() {
 	loaded := process.mode.meeting
@@ -23,7 +21,7 @@ func (process *Server) mountReplays() {
 	getPeers := cacheResult(func() []ingest.PeerStatus { return process.GetIngestStatus().Peers })
 	process.replays = replay.NewLibrary(replay.Config{
 		Deployment: &loaded.Deployment.Deployment, ID: loaded.ID, SigningKey: loaded.Secrets.SigningKey, Client: client, Logger: process.Logger,
-		Directory: filepath.Join(loaded.DataDirectory, replayDirectoryName), IsRehearsing: process.mode.rehearsal != nil,
+		Directory: filepath.Join(loaded.DataDirectory, archive.ReplayDirectoryName), IsRehearsing: process.mode.rehearsal != nil,
 		GetControl: process.getMeetingControl, IsResuming: cacheResult(consoleServer{process}.IsResuming),
 		SubmitAction: consoleServer{process}.SubmitAction, IsMeetingDeleted: process.isMeetingDeleted, ReadEarlierLog: process.readStoredEntries,
 		GetLatestControl: func() *control.Snapshot {

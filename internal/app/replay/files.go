@@ -16,11 +16,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/meshrelay/internal/app/archive"
 	"example.com/meshrelay/internal/app/export"
 )
 
 const (
-	manifestFileName = "replay.json"
+	manifestFileName = archive.ReplayManifestName
 	// counterFileName holds storedReplay.sentBytes in decimal.
 	counterFileName = "sent-bytes"
 )

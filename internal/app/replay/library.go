@@ -20,6 +20,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/meshrelay/internal/app/archive"
 	"example.com/meshrelay/internal/base/clock/timeutil"
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/deployment"
@@ -130,10 +131,7 @@ func (library *Library) GetStatus(replay control.ReplayState) (status CopyStatus
 	return status
 }
 
-// getDirectoryName starts with the request's ID and a hyphen, as the names of its temporary directories do.
-func getDirectoryName(replay control.ReplayState) string {
-	return replay.RequestID.String() + "-" + replay.Digest
-}
+func getDirectoryName(replay control.ReplayState) string { return archive.GetReplayName(replay) }
 
 func (library *Library) findStored(replay control.ReplayState) *storedReplay {
 	value, _ := library.stored.Load(getDirectoryName(replay))

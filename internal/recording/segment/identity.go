@@ -33,6 +33,8 @@ type Identity struct {
 	Deployments []DeploymentID `json:"deployments"`
 	// URL is the server's URL.
 	URL string `json:"url"`
+	// BackupFiles has, in a backup, the size in bytes of each file other than the identity, the segments and their indexes, by path.
+	BackupFiles map[string]int64 `json:"backup_files,omitempty"`
 }
 
 // identityFile adds a checksum, which files without Deployments lack too.

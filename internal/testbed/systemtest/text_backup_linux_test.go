@@ -12,6 +12,7 @@ import (
 	"example.com/meshrelay/internal/app/eventtext"
 	"example.com/meshrelay/internal/app/eventtext/textlog"
 	"example.com/meshrelay/internal/protocol/control"
+	"example.com/meshrelay/internal/recording/segment"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
@@ -53,6 +54,11 @@ func TestBackupAndExportFailWithoutTheWholeTextAndAServerRepairsIt(t *testing.T)
 	checkCommand(3, "has not sealed the captions", "export", "--meeting", "q1", "--no-mp4")
 	checkCommand(3, "no seal of the captions", "backup")
 	testutil.CheckNoError(t, os.Remove(filepath.Join(backupDirectory, textlog.MarkerPath))) // An earlier release wrote no log without text.
+	checkCommand(3, "files of the backup are absent", "backup")
+	identity, err := archive.ReadIdentity(os.DirFS(backupDirectory))
+	testutil.CheckNoError(t, err)
+	identity.BackupFiles = nil // Nor did it list a backup's files.
+	testutil.CheckNoError(t, os.WriteFile(filepath.Join(backupDirectory, segment.IdentityFileName), segment.EncodeIdentity(identity), 0o600))
 	checkCommand(0, "", "backup")
 	zeroBytes(listReports(backupDirectory)[0], "lab")
 	checkCommand(1, ".report", "backup")

@@ -11,6 +11,7 @@ The checker excused that only while the speaker's own region lacked the command.
 `TestSpeakerFollowsTheStateOfItsFallbackRegion` has the seeds. The first version read that use from the same stream, and so missed it while a still screen sent no main video. The thumbnails now show it too.
 
 **Two later seeds.** In 9101364 a restore lost the first chunks of an epoch from after the end, and the rule of n-outage6 covered only those after a held one. Covering a stream's start too was undone: it gave seed 9500850 a status 0 without 820 saved chunks, which is worse than a false 3.
-`TestExportIsNotCompleteWithoutTheSavedStartOfAStream` has that seed, and `TestExportIsCompleteWithoutTheOffAirStartOfAStream` is marked.
+`TestExportIsNotCompleteWithoutTheSavedStartOfAStream` has that seed. The rule now covers only an epoch whose timestamp 0 certainly follows the end, since no seal lists such chunks and the export never needed them.
+`TestExportIsCompleteWithoutTheOffAirStartOfAStream` has the first seed.
 In 9100496 a speaker lost its disk with unsent on-air media, so 3 is right. The export named the mark of the unread spool (n-spool4), which the checker did not know. It accepts that mark only if
 the lost spool had an epoch that cannot be closed. `TestExportStatusIsTrueAfterALossDuringAResend` has that seed.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/recording/ranges"
 )
@@ -34,12 +35,23 @@ func (extent *Extent) addOffAirChunk(chunk media.Chunk, header media.Header) {
 func (rule *Rule) FindUnfinishedSources(extent *Extent, held ranges.Set, restored RestoredSpeakers) []Source {
 	held = slices.Clone(held)
 	for _, source := range extent.FindUnfinishedSources(held, restored) {
+		if rule.startsAfterEnd(source) {
+			held.AddSet(source.getTimestampsFrom(0)) // As counters, these are all its chunks.
+			continue
+		}
 		applied := rule.ApplyToSource(source)
 		for kind := range media.Kind(media.RecordedKindCount) {
 			held.AddSet(applied.findOffAirChunks(source.getStream(kind), extent.offAirCounters[source.getStream(kind)]))
 		}
 	}
 	return extent.FindUnfinishedSources(held, restored)
+}
+
+// startsAfterEnd reports whether the meeting had ended at the timestamp 0 of source, wherever that command lies within its error bound.
+func (rule *Rule) startsAfterEnd(source Source) bool {
+	return slices.ContainsFunc(rule.entries, func(entry control.Entry) bool {
+		return entry.Kind == control.EndMeeting && !entry.IsVersion1 && rule.placeEntry(&entry, source).latest < 0
+	})
 }
 
 // findOffAirChunks returns the chunks of stream from each of counters, which are by second, up to the next or without end, if all that time is off air.

@@ -62,8 +62,7 @@ func TestExportStatusIsTrueAfterALossDuringAResend(t *testing.T) {
 // In this trial a restore loses the start of an epoch from after the end.
 func TestExportIsCompleteWithoutTheOffAirStartOfAStream(t *testing.T) {
 	t.Parallel()
-	checkSeedsPass(knownbug.ExpectFailure(t, "n-campaign13",
-		`problems\n  wrong_export_status: count is 2; at 32\.000 s export has every saved chunk, and is not complete [^\n]*speaker 4 in epoch 00000000156c433e [^\n]*\nexpected none$`), 9101364)
+	checkSeedsPass(t, 9101364)
 }
 
 // In this trial a restore loses saved chunks from the start of a stream.

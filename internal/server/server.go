@@ -58,6 +58,8 @@ type Config struct {
 	// Selection and Handover are those of control.Config.
 	Selection control.Selection
 	Handover  *control.Handover
+	// Restore is that of the data directory.
+	Restore control.RestoreRecord
 	// CoreCount is assignment.Config.CoreCount.
 	CoreCount int
 	// FindGuestSigner is that of ingest.Config.
@@ -95,7 +97,7 @@ func New(now clock.Instant, config Config, ingestEnv node.Environment, cellEnvs 
 	}
 	server.Ingest = ingest.New(now, ingestEnv, ingest.Config{
 		Deployment: config.Deployment, ID: config.ID, Secrets: config.Secrets, Settings: config.Settings,
-		Meeting: config.Meeting, StartLive: config.StartLive, StartPolicy: config.StartPolicy, Selection: config.Selection, Handover: config.Handover,
+		Meeting: config.Meeting, StartLive: config.StartLive, StartPolicy: config.StartPolicy, Selection: config.Selection, Handover: config.Handover, Restore: config.Restore,
 		Cells: (*cellPublisher)(server), CoreCount: config.CoreCount, Pool: own.pool, Guests: guests, FindGuestSigner: config.FindGuestSigner,
 		PublishAvailability: func(availability ingest.Availability) {
 			for _, group := range server.groups {

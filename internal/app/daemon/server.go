@@ -141,12 +141,16 @@ func (process *Server) openMachines(context.Context) (err error) {
 		process.AddCleanup(host.Close)
 		process.CellHosts, cellEnvironments = append(process.CellHosts, host), append(cellEnvironments, host.GetEnvironment())
 	}
+	restore, err := readRestoreRecord(loaded.DataDirectory)
+	if err != nil {
+		process.Logger.Error("the record of this directory's restore is unreadable, so a meeting that its backup lacked can be sealed as whole", "error", err)
+	}
 	process.Machines = server.New(native.ReadClock(), server.Config{
 		Deployment: loaded.GetDeploymentView(), ID: loaded.ID, Secrets: loaded.Secrets, CertificateBytes: certificateBytes,
 		Settings: loaded.Deployment.Settings, Meeting: loaded.Deployment.Meeting, StartLive: loaded.StartLive,
 		Subnets:         process.mode.applyDisabledSites(loaded.Subnets),
-		FindGuestSigner: process.findGuestSigner,
-		CoreCount:       runtime.GOMAXPROCS(0), StartPolicy: loaded.StartPolicy, Selection: process.mode.selection, Handover: process.mode.getHandover(),
+		FindGuestSigner: process.findGuestSigner, Restore: restore,
+		CoreCount: runtime.GOMAXPROCS(0), StartPolicy: loaded.StartPolicy, Selection: process.mode.selection, Handover: process.mode.getHandover(),
 	}, process.IngestHost.GetEnvironment(), cellEnvironments)
 	return nil
 }

@@ -91,6 +91,9 @@ func copyDataDirectory(ctx context.Context, sourceDirectory, targetDirectory str
 		return durable.CreateFile(path, 0o600, data)
 	}
 	verdict, err := archive.CopyDirectory(ctx, options)
+	if err == nil && options.IsRestore {
+		err = writeRestoreRecord(targetDirectory, sourceDirectory)
+	}
 	if err != nil {
 		return verdict, fmt.Errorf("the copy in %s is unfinished; empty it and repeat the command: %w", targetDirectory, err)
 	}

@@ -75,6 +75,8 @@ type MeetingState struct {
 	Name, Title string
 	// StartTime is the scheduled start.
 	StartTime time.Time
+	// OpenTime is that of the first StartMeeting entry that selected the meeting.
+	OpenTime time.Time
 	// SwitchTime is when the servers last switched to the meeting or away from it.
 	SwitchTime time.Time
 	// IsRescheduled is true if StartTime has changed since SwitchTime.
@@ -166,6 +168,9 @@ func newSchedule(entries []*Entry) (schedule Schedule) {
 			previous.SwitchTime, previous.IsRescheduled = entry.Time, false
 			meeting := getMeeting(entry.Meeting)
 			meeting.SwitchTime, meeting.IsRescheduled, meeting.IsDeleted = entry.Time, false, false
+			if meeting.OpenTime.IsZero() {
+				meeting.OpenTime = entry.Time
+			}
 			selection.applyEntry(entry)
 		case RecordEnd:
 			// The latest of these times counts, so that one server's slow calendar does not shorten the retention.

@@ -30,7 +30,7 @@ func TestScheduleSurvivesTheChangeOfMeetingAndARestart(t *testing.T) {
 		control.Action{Kind: control.SetRetention, Text: "2"}, control.Action{Kind: control.RecordEnd, Meeting: meetingName}, newStart("q2", meetingName))
 	switchTime := time.UnixMilli(time.Unix(1e9, int64(cluster.now)).UnixMilli()).UTC()
 	expected := control.Schedule{RetentionDays: 2, Meetings: []control.MeetingState{
-		{Name: "q2", Title: "Q2", StartTime: time.Unix(2e9, 0).UTC(), SwitchTime: switchTime},
+		{Name: "q2", Title: "Q2", StartTime: time.Unix(2e9, 0).UTC(), OpenTime: switchTime, SwitchTime: switchTime},
 		{Name: "q3", IsDeleted: true}, {Name: meetingName, SwitchTime: switchTime, EndTime: switchTime},
 	}}
 	cluster.runFor(settleDuration)

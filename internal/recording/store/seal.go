@@ -90,6 +90,9 @@ func (store *Store) updateSeal(now clock.Instant, log *meetingLog) {
 // this server. Such a chunk was on two servers, so that needs the lists of all servers, or of all but one if none of those is stale.
 func (store *Store) selectSigners(log *meetingLog, savedTime clock.Instant) []segment.SignerID {
 	region := store.config.Deployment.Regions[store.config.ID.Region].Name
+	if !log.seal.isRestored && !log.seal.HasRegion(region) && store.config.IsLostInRestore != nil && store.config.IsLostInRestore(log.id) {
+		log.seal.isRestored, log.ledger.isDirty = true, true
+	}
 	if log.seal.isRestored {
 		region = segment.GetRestoredName(region)
 	}

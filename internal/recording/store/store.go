@@ -47,6 +47,8 @@ type Config struct {
 	SendToSibling func(now clock.Instant, sibling int, message []byte)
 	// SendToOtherRegions likewise delivers message to Store.HandleRegionMessage of one server in each other region. It may be nil.
 	SendToOtherRegions func(now clock.Instant, message []byte)
+	// IsLostInRestore reports whether a restore can have replaced a recording of a meeting that its backup did not know. It may be nil.
+	IsLostInRestore func(id segment.MeetingID) bool
 }
 
 // Status is what the producer's console and the metrics show about one server's recording.

@@ -3,14 +3,17 @@ package ingest
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"example.com/meshrelay/internal/base/binenc"
 	"example.com/meshrelay/internal/base/clock"
+	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/livechunk"
 	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/recording/epochlog"
 	"example.com/meshrelay/internal/recording/history"
+	"example.com/meshrelay/internal/recording/segment"
 	"example.com/meshrelay/internal/server/backbone"
 )
 
@@ -128,4 +131,11 @@ func (machine *Machine) handleEpochLinks(now clock.Instant, speaker *connection,
 		}
 	}
 	return err
+}
+
+// isLostInRestore is store.Config.IsLostInRestore.
+func (machine *Machine) isLostInRestore(id segment.MeetingID) bool {
+	return machine.snapshot != nil && slices.ContainsFunc(machine.snapshot.Schedule.Meetings, func(meeting control.MeetingState) bool {
+		return machine.config.Restore.CanHaveLost(meeting) && segment.GetMeetingID(meeting.Name) == id
+	})
 }

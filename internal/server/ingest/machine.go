@@ -57,7 +57,9 @@ type Config struct {
 	// Selection and Handover are those of control.Config.
 	Selection control.Selection
 	Handover  *control.Handover
-	Cells     Cells
+	// Restore is that of the data directory.
+	Restore control.RestoreRecord
+	Cells   Cells
 	// PublishAvailability, unless it is nil, is called in the machine's context on each change. The first value is Unavailable.
 	PublishAvailability func(availability Availability)
 	// CoreCount is assignment.Config.CoreCount.
@@ -136,7 +138,7 @@ func New(now clock.Instant, env node.Environment, config Config) *Machine {
 	machine.keeper = regionclock.NewKeeper(now, env, config.ID.Index, config.Deployment.Regions[config.ID.Region].CountServers())
 	machine.recording = store.New(now, env, store.Config{
 		Deployment: config.Deployment, ID: config.ID, Meeting: config.Meeting,
-		SendToSibling: machine.sendRecordingMessage, SendToOtherRegions: machine.broadcastRecordingMessage,
+		SendToSibling: machine.sendRecordingMessage, SendToOtherRegions: machine.broadcastRecordingMessage, IsLostInRestore: machine.isLostInRestore,
 	})
 	machine.recording.GetHistoryRecorder().SetServer(now, config.ID, machine.links.GetIncarnation())
 	machine.recording.GetHistoryRecorder().SetBootID(env.BootID)

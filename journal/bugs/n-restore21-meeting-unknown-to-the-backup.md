@@ -1,0 +1,15 @@
+# n-restore21: a restored region seals a meeting that its backup did not know
+
+**Found by** a tester (a model) of the operator's tools.
+
+**Symptom.** A region recorded a turn and 5 votes while it was cut off, lost its disks, and was restored from a backup older than the meeting's creation. The export exited with 0 without them.
+
+**Cause.** A restore marked only the meetings that its backup named. For any other, the region looked like one that had been down throughout, and signed an empty seal.
+
+**Fix.** `restore` records its time and the backup's meetings in `.restore.json`. The region signs any other meeting that opened before that time only as restored, so its export exits with 3.
+
+**Test.** `TestRestoredRegionDoesNotSealAMeetingThatOpenedAfterItsBackup`, which also requires 0 for the next meeting.
+
+**Cost.** One file. The comparison uses wall clocks, so the restoring host must not be behind by the time between the opening and the restore. Such a meeting is unverified even if the region recorded nothing of it.
+
+**Open.** A region that loses all its disks and starts empty has no such record, and still signs. So does one that gets another region's seal over 0.5 s before the installation's log.

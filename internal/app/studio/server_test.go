@@ -7,9 +7,7 @@ import (
 	"log/slog"
 	"math"
 	"net/netip"
-	"os"
 	"os/exec"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -70,19 +68,11 @@ func startTestServer(t *testing.T, ffmpegPath string) *testServer {
 // runWithEachTranscoder runs check with each ffmpeg on PATH, such as the newest and the distribution's.
 func runWithEachTranscoder(t *testing.T, check func(t *testing.T, test *testServer)) {
 	t.Parallel()
-	paths := []string{testutil.FindProgram(t, "ffmpeg")}
-	for _, directory := range filepath.SplitList(os.Getenv("PATH")) {
-		paths = append(paths, filepath.Join(directory, "ffmpeg"))
-	}
-	var resolvedPaths []string
-	for _, path := range paths {
-		if resolved, err := filepath.EvalSymlinks(path); err == nil && !slices.Contains(resolvedPaths, resolved) {
-			resolvedPaths = append(resolvedPaths, resolved)
-			t.Run(resolved, func(t *testing.T) {
-				t.Parallel()
-				check(t, startTestServer(t, resolved))
-			})
-		}
+	for _, path := range testutil.ListFFmpegPrograms(t) {
+		t.Run(path, func(t *testing.T) {
+			t.Parallel()
+			check(t, startTestServer(t, path))
+		})
 	}
 }
 

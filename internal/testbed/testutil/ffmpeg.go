@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 )
 
@@ -31,4 +32,19 @@ func FindSRTEncoder(tb testing.TB) string {
 	}
 	SkipOutsideCI(tb, "an ffmpeg with libsrt on PATH, such as Debian's")
 	return ""
+}
+
+// ListFFmpegPrograms returns the resolved path of each ffmpeg on PATH, such as the newest and the distribution's.
+func ListFFmpegPrograms(tb testing.TB) (resolvedPaths []string) {
+	tb.Helper()
+	paths := []string{FindProgram(tb, "ffmpeg")}
+	for _, directory := range filepath.SplitList(os.Getenv("PATH")) {
+		paths = append(paths, filepath.Join(directory, "ffmpeg"))
+	}
+	for _, path := range paths {
+		if resolved, err := filepath.EvalSymlinks(path); err == nil && !slices.Contains(resolvedPaths, resolved) {
+			resolvedPaths = append(resolvedPaths, resolved)
+		}
+	}
+	return resolvedPaths
 }

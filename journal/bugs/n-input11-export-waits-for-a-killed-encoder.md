@@ -16,4 +16,4 @@ the session ends once no packet has been read for 0.5 s, as that of a closed pag
 **Rejected, not built.** A shorter timeout brings back the false 0 for a paused encoder. ICMP errors would cover other machines, but only Linux reports them on an unconnected socket, where each also fails an unrelated send.
 A probe from another port is refused by a running ffmpeg too, whose socket is connected.
 
-**Test.** `TestSessionEndsWhenItsEncoderIsKilledButNotWhenItIsPaused`.
+**Test.** `TestSessionEndsWhenItsEncoderIsKilledButNotWhenItIsPaused`. Marked: `TestSessionEndsSoonAfterARemoteEncoderIsKilled`.

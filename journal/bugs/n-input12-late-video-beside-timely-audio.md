@@ -11,7 +11,12 @@ The export reports no late video beside timely audio, since large key frames of 
 
 **Cost.** A late picture waits up to 50 ms longer at the end of a backlog.
 
-**Open.** In a backlog that drains slowly or pauses again, pictures are still released before their audio, and up to 0.5 s were omitted. No fix was tried for that.
-The export could excuse only video behind a large frame, but that would also report a page's late camera, whose frequency has not been measured.
+**Second cause.** In a backlog that drains slowly, the video's capture clock steps and the audio's does not. The pictures of the next backlog then seemed timely that much too early, and were released before its end had proved their times.
 
-**Tests.** `TestVideoWhoseBacklogEndsJustAfterTheAudiosIsExported`. Marked: `TestLateVideoBesideTimelyAudioIsExportedOrNamed`.
+**Fix.** While the audio's backlog is undecided or has just ended, a picture's lateness includes what only its own clock has followed.
+
+**Cost.** Such a picture waits for its audio, at most 1.2 s.
+
+**Rejected, not built.** The export could excuse only video behind a large frame, but that would also report a page's late camera, whose frequency has not been measured.
+
+**Tests.** `TestVideoWhoseBacklogEndsJustAfterTheAudiosIsExported` and `TestLateVideoBesideTimelyAudioIsExportedOrNamed`.

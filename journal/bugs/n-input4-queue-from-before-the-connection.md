@@ -44,3 +44,4 @@ The first version counted every pause as 1 s. A real file of slides, which arriv
 
 **Open.** A tester (a model) of this fix sent a queue at 1.5 times real time, then at 0.6 times for 3.7 s, and then at 3 times. The slow part ended the wait, and 2 to 3 s of muted speech were aired and exported.
 Up to then those are the arrivals of a file with a first burst on a narrow link, which must play. Giving the held frames their widest span would not cover the frames after them.
+Marked: `TestQueueThatFallsBehindAgainHasTrueSourceTimes`.

@@ -17,7 +17,7 @@ The real case now exports the current slide, with and without the firewall.
 
 **What has no fix.**
 
-- Encoder A keeps its slide. Encoder B changes it, all packets of that picture are lost, and it neither retransmits nor answers a key frame request. The same packets arrive, unless B sends sender reports during the pause, whose packet count is not read. A's slide must be shown, so B's earlier one is.
+- Encoder A keeps its slide. Encoder B changes it, all packets of that picture are lost, and it neither retransmits nor answers a key frame request. The same packets arrive, unless B sends [sender reports](#a-loss-that-sender-reports-show) during the pause. A's slide must be shown, so B's earlier one is.
 - By SRT without audio, a picture that fills its last packet has the packets of an encoder that stalls within a picture. Ending it would show a damaged one, so it waits for the next. No earlier slide is repeated meanwhile.
 
 **Open.** With B-frames or interlacing, ffmpeg's decoder keeps the last slide until the next picture. The earlier one is not aired as current, and [the export waits](n-input10-slides-and-audio-in-a-transcoder.md). No fix was tried: it needs a second transcoder that decodes from the last key frame.
@@ -91,6 +91,16 @@ The tester's case now shows the current picture 0.7 s after Go live, live and in
 **Cost.** One key frame in the recording.
 
 **Test.** `TestTurnThatIsShorterThanTheTransportDelayHasItsSlideUnlessThatWasReplaced`.
+
+## A loss that sender reports show
+
+If the packet count rises between two sender reports of a layer, and no packet has arrived since before the first, the last picture now counts as replaced.
+Comparing the counts with the packets received would also cover the first interval, but a report is read by another goroutine and can overtake them in either direction.
+ffmpeg sends no report in a pause, so this has only deterministic tests.
+
+**Cost.** An encoder that counts padding on a repair stream gets no repetition of a slide, and must answer key frame requests.
+
+**Tests.** `TestSlideWhoseLostSuccessorASenderReportCountsIsNotRepeatedAsCurrent` and `TestSlideIsRepeatedAsCurrentIfASenderReportOvertakesItOrCountsNoFurtherPacket`.
 
 ## No fix: a paused video without audio
 

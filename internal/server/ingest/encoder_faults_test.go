@@ -17,7 +17,6 @@ import (
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/testbed/demo/clip"
-	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
@@ -107,7 +106,7 @@ func (encoder *whipEncoder) advanceTrack(now clock.Instant, track *encoderTrack)
 }
 
 // checkTrack expects no off-air frame of kind to be announced or exported, and each on-air one to be exported or named.
-func (encoder *whipEncoder) checkTrack(result *exported, kind media.Kind, commands []issuedCommand, reporter testing.TB) (exportedCount int) {
+func (encoder *whipEncoder) checkTrack(result *exported, kind media.Kind, commands []issuedCommand) (exportedCount int) {
 	// An export omits up to maxErrorBound of late media without a report, beside the time in which a command reaches the speaker.
 	const maxDatingError = 80 * time.Millisecond
 	var unreportedDuration time.Duration
@@ -135,7 +134,7 @@ func (encoder *whipEncoder) checkTrack(result *exported, kind media.Kind, comman
 			t.Fatalf("%v frame %d from %v is exported %t and announced %t, expected neither off air; the commands are %v", kind, index, captureTime, isExported, isAnnounced, commands)
 		case isOnAir && !isExported && !isNamed && !isNearCommand:
 			if unreportedDuration += track.interval; unreportedDuration > maxErrorBound+track.interval {
-				reporter.Errorf("%v of %v up to frame %d from %v are missing, expected them in the export or in %+v; the commands are %v",
+				t.Errorf("%v of %v up to frame %d from %v are missing, expected them in the export or in %+v; the commands are %v",
 					unreportedDuration, kind, index, captureTime, result.Withheld, commands)
 				unreportedDuration = 0
 			}
@@ -147,8 +146,7 @@ func (encoder *whipEncoder) checkTrack(result *exported, kind media.Kind, comman
 }
 
 // runEncoderFaults draws a queue before the connection, a late track, stalls, backlogs and clock stops across mutes and moves.
-// It reports frames that are missing without a name to reporter.
-func runEncoderFaults(t *testing.T, seed uint64, reporter testing.TB) {
+func runEncoderFaults(t *testing.T, seed uint64) {
 	random, cluster := rand.New(rand.NewPCG(seed, 3)), startMeeting(t, getSingleRegionConfig(1).setSeed(seed))
 	encoder := newWHIPEncoder(cluster)
 	getDuration := func(maxSeconds int) time.Duration {
@@ -184,7 +182,7 @@ func runEncoderFaults(t *testing.T, seed uint64, reporter testing.TB) {
 	encoder.runFor(resendTime)
 	result := cluster.selectFrames(export.SelectionOptions{}, cluster.servers...)
 	for _, kind := range []media.Kind{media.Audio, media.MainVideo} {
-		if count := encoder.checkTrack(result, kind, commands, reporter); count == 0 {
+		if count := encoder.checkTrack(result, kind, commands); count == 0 {
 			t.Errorf("no %v frame is exported, expected some", kind)
 		}
 	}
@@ -192,20 +190,19 @@ func runEncoderFaults(t *testing.T, seed uint64, reporter testing.TB) {
 
 func TestNumberedFramesOfAWHIPEncoderAreExportedOrNamedOnlyIfOnAir(t *testing.T) {
 	t.Parallel()
-	runOnSeeds(t, "faults", 16, func(t *testing.T, seed uint64) { runEncoderFaults(t, seed, t) })
+	runOnSeeds(t, "faults", 16, runEncoderFaults)
 }
 
 func TestVideoWhoseBacklogEndsJustAfterTheAudiosIsExported(t *testing.T) {
 	t.Parallel()
 	for _, seed := range []uint64{43, 374, 478, 495} {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) { runEncoderFaults(t, seed, t) })
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { runEncoderFaults(t, seed) })
 	}
 }
 
 func TestLateVideoBesideTimelyAudioIsExportedOrNamed(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.ExpectFailure(t, "n-input12", `^320ms of main up to`)
 	for _, seed := range []uint64{123, 435} {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) { runEncoderFaults(t, seed, bug.BindSubtest(t)) })
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { runEncoderFaults(t, seed) })
 	}
 }

@@ -76,6 +76,9 @@ func (receiver *Receiver) releaseVideo(now clock.Instant, layer *videoLayer, has
 // isPictureUndecided reports whether later arrivals may still change the capture time of picture.
 func (receiver *Receiver) isPictureUndecided(now clock.Instant, layer *videoLayer, picture *heldPicture) bool {
 	lateness, holdDuration, newest := layer.getLateness(picture), now.Sub(picture.completionTime), &layer.held[len(layer.held)-1]
+	if holdDuration < maxVideoHoldDuration && receiver.isInAudioBacklog(now, layer, newest) {
+		return true
+	}
 	if lateness < stepThreshold {
 		return receiver.followsFirstBurst(now, layer, picture) || (receiver.startsBesideHeldAudio(layer) && holdDuration < maxVideoHoldDuration)
 	}
@@ -99,6 +102,17 @@ func (receiver *Receiver) isPictureUndecided(now clock.Instant, layer *videoLaye
 		return true // It belongs to a short run of audio.
 	}
 	return lateness-layer.queue.delay >= maxLiveLateness && holdDuration < maxVideoHoldDuration && newest.arrivalTime.Sub(layer.arrivals.lateSince) < stepTimeout
+}
+
+// isInAudioBacklog reports whether picture is part of a backlog whose audio is undecided or has just ended, although it can seem timely.
+// The clock of layer follows an earlier backlog that drains slowly, and the audio's does not.
+func (receiver *Receiver) isInAudioBacklog(now clock.Instant, layer *videoLayer, picture *heldPicture) bool {
+	audio := receiver.audio
+	if audio == nil || (len(audio.held) == 0 && now.Sub(audio.catchUpTime) >= maxBriefHold) {
+		return false
+	}
+	followedDelay := layer.clock.floor.excess - audio.clock.floor.excess
+	return followedDelay >= stepThreshold && layer.getLateness(picture)+followedDelay >= stepThreshold
 }
 
 // takeVideoStep returns for how long the media clock has stood still before the next picture, which is late by at most lateness.

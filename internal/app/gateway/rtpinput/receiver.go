@@ -201,6 +201,9 @@ func (receiver *Receiver) HandleSenderReport(now clock.Instant, report *rtcp.Sen
 	if capture := receiver.findClock(report.SSRC); capture != nil {
 		capture.setReference(report.RTPTime, senderTime, captureTime)
 	}
+	if layer := receiver.findLayer(report.SSRC); layer != nil && !receiver.isPage {
+		receiver.checkPacketCount(now, layer, report.PacketCount)
+	}
 	receiver.updateTrackSkew()
 }
 

@@ -72,6 +72,9 @@ type videoLayer struct {
 	progressTime   clock.Instant
 	isStallHandled bool
 	tailProbeTime  clock.Instant
+	// reportTime is the arrival of the last sender report, or 0. reportedPacketCount is its count.
+	reportTime          clock.Instant
+	reportedPacketCount uint32
 }
 
 func newVideoLayer(ssrc uint32) *videoLayer {
@@ -143,6 +146,17 @@ func (receiver *Receiver) probeTail(now clock.Instant, layer *videoLayer) {
 		layer.tailProbeTime = now
 		receiver.requestPackets(layer, layer.buffer.listMissing(1))
 	}
+}
+
+// checkPacketCount detects that layer has sent packets between two sender reports, and that none has arrived. If the report has
+// only overtaken them, their picture follows.
+func (receiver *Receiver) checkPacketCount(now clock.Instant, layer *videoLayer, packetCount uint32) {
+	for _, output := range [...]*videoOutput{&receiver.main, &receiver.thumbnail} {
+		if output.source == layer && layer.progressTime < layer.reportTime && packetCount != layer.reportedPacketCount {
+			output.group.noteMissingPicture(layer.reportTime)
+		}
+	}
+	layer.reportTime, layer.reportedPacketCount = now, packetCount
 }
 
 // processPicture publishes picture, which was captured between uncertainStep before the time of its layer's clock and latestTime.

@@ -1,0 +1,46 @@
+package rtpinput_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/pion/rtcp"
+
+	"example.com/meshrelay/internal/protocol/media"
+)
+
+func (show *slideShow) sendVideoReport(packetCount uint32) {
+	show.receiver.HandleSenderReport(show.now, &rtcp.SenderReport{
+		SSRC: show.video.header.SSRC, NTPTime: uint64(show.now.Sub(startTime).Seconds() * (1 << 32)), RTPTime: uint32(show.now.Sub(startTime).Milliseconds() * 90), PacketCount: packetCount,
+	})
+}
+
+func TestSlideWhoseLostSuccessorASenderReportCountsIsNotRepeatedAsCurrent(t *testing.T) {
+	show := newSlideShow(t)
+	show.showSlide(10_000, 3*time.Second)
+	show.sendVideoReport(10)
+	changeTime := show.now
+	show.video.packetize(padFrame(mainPayloads[1], 10_000))
+	show.sendFrames(5, show.audio)
+	show.sendVideoReport(20)
+	show.waitWithRequests(10 * time.Second)
+	show.checkNoRepetitionIsDatedAfter(changeTime)
+}
+
+func TestSlideIsRepeatedAsCurrentIfASenderReportOvertakesItOrCountsNoFurtherPacket(t *testing.T) {
+	show := newSlideShow(t)
+	show.showSlide(10_000, 3*time.Second)
+	show.sendVideoReport(10)
+	show.sendFrames(5, show.audio)
+	show.sendVideoReport(20)
+	show.slides = nil // The second slide is a key frame too.
+	for show.showSlide(10_000, time.Second); show.now.Sub(startTime) < 7*time.Second; show.waitWithRequests(time.Second) {
+		show.sendVideoReport(20)
+	}
+	endTime := show.now
+	show.waitWithRequests(5 * time.Second)
+	if !slices.ContainsFunc(show.frames[media.MainVideo], func(frame publishedFrame) bool { return frame.IsKey && frame.GetSourceTime() > endTime }) {
+		t.Error("no key frame is dated after the last sender report, expected a repetition of the current slide")
+	}
+}

@@ -12,7 +12,7 @@ A first version allowed 1 s, and dropped a clip that was played twice (`TestLong
 The checker accepts a provisional frame in no file if the same computer's other version is in one.
 
 **What remains.** The servers store both versions, and `--raw-chunks` has both (`TestServersStoreEachHeldFrameOnceAfterACrashOnAStalledDisk` is marked). Deleting the provisional one there would lose the frames whose final version was not saved. If only the provisional version has the end of a group of pictures, the overlap file keeps that group whole, since it could not be decoded otherwise.
-The audio packet at an overlap of two epochs is J-4: a track plays one packet at a time.
+The audio packet at an overlap of two epochs is J-4: a track plays one packet at a time. `TestEveryAudioPacketOfTwoOverlappingEpochsIsInAFile` is marked.
 
 **Cost.** A checksum in memory for the first frames of each stream.
 

@@ -18,6 +18,6 @@ export expects those chunks. The servers decide, so a stale file is harmless. Th
 
 **Cost.** Two small synced writes a second during an outage, and none otherwise. Reports have three more kinds of mark. An offline start counts as on air until a server says otherwise, so the loss of such a spool gives 3 also if the speaker was backstage.
 
-**What remains.** The file is up to 0.5 s behind, and first written after up to 1 s. If it is removed with the chunks, the disk equals that of a speaker who captured nothing.
+**What remains.** The file is up to 0.5 s behind, and first written after up to 1 s. If it is removed with the chunks, the disk equals that of a speaker who captured nothing. `TestSpoolThatIsDeletedWithItsMarkFileKeepsTheExportUnverified` is marked.
 
 **Test.** `TestTruncatedSpoolDoesNotShortenAReportedTurn`, `TestEmptiedSpoolOfAnOfflineTurnKeepsTheExportUnverified`, `TestDamagedSpoolOfUnsavedMediaKeepsTheExportUnverified` and `TestMarkFileExistsOnlyWhileMediaStaysUnsaved`.

@@ -15,3 +15,6 @@ in the history. The tester's steps now give 0 and 0.
 Deleting whatever a spool without an epoch log resends was rejected: a lost epoch log would then destroy on-air media.
 
 **Test.** `TestOnlyEpochsFromBeforeTheUpgradeCountAsDeletedByVersion1`.
+
+**Attempt.** A server with a tombstone of version 1 deleted each resent chunk whose epoch is older than its own oldest history. That passed the marked test, and deleted 300 chunks of a later meeting in
+`TestEarlierTombstoneDoesNotDiscardTheSpoolOfALaterMeeting`: a server that was down, or has a new disk, lacks the history of an epoch that is not deleted, and its tombstone spreads. The export can use that rule because it reads all servers and destroys nothing. It was dropped.

@@ -25,4 +25,4 @@ A guest who uses another browser or returns later still needs the removal. `Test
 The request is now in the spool's own database, whose writes are durable at once. Every attendee page asks whether that database exists, without waiting for the answer. A request in `localStorage` is no longer read.
 `TestAttendeePageSendsWhatAGuestsKilledBrowserHasLeft`.
 
-**A later return has no fix.** After 3 hours the guest's token has expired (TX13), and no other credential may publish as that speaker. The export names the guest.
+**A later return has no fix.** After 3 hours the guest's token has expired (TX13), and no other credential may publish as that speaker. The export names the guest. `TestGuestWhoReturnsAfterTheirTokenHasExpiredResendsTheirTurn` is marked.

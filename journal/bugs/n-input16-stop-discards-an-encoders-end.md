@@ -11,3 +11,17 @@
 **Cost.** The stop takes as long as that conversion, at most 10 s. Beyond those limits the log names the loss, and the export does not.
 
 **Tests.** `TestStopConvertsWhatHasArrived` and `TestFlushRecordsALeadOrReportsItsLoss`.
+
+## A terminal's Ctrl-C
+
+**Found by** a tester (a model) of that fix.
+
+**Symptom.** A SIGINT to the agent's process group still lost 1.9 s by SRT, without a line in the log.
+
+**Cause.** The transcoders got the signal too, and the stop hid their errors.
+
+**Fix.** Each has a process group of its own, and ends with its input. A failure during the stop is logged.
+
+**What remains.** A service manager that signals every process ends them too. With systemd, that needs `KillMode=mixed`. The Windows variant has not run.
+
+**Test.** `TestTranscoderIsOutsideTheAgentsProcessGroupAndItsFailureInAStopIsLogged`.

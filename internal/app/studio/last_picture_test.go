@@ -3,6 +3,7 @@ package studio
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"example.com/meshrelay/internal/protocol/media"
 )
@@ -12,7 +13,9 @@ func TestLastPictureOfAMovingVideoIsPublishedInItsPause(t *testing.T) {
 		const pictureCount = 12
 		connection := test.openConnection()
 		connection.sendPackets(encodePackets(t, fmt.Sprintf("%s-an -vf fps=30 -frames:v %d", sourceOptions, pictureCount), "flv"))
-		if count := len(test.waitForFrames(media.MainVideo, pictureCount)); count != pictureCount {
+		test.waitForFrames(media.MainVideo, pictureCount-1)
+		time.Sleep(time.Second)
+		if count := len(test.waitForFrames(media.MainVideo, 0)); count != pictureCount {
 			t.Errorf("%d pictures are published in the pause, expected %d", count, pictureCount)
 		}
 		connection.finishStream()

@@ -53,7 +53,11 @@ func (server *Server) publishStream(ctx context.Context, inputFormat string, con
 	line := &timeline{connectTime: server.Ingest.ReadClock()}
 	publisher := &framePublisher{publisher: server.Ingest.NewLocalPublisher(), timeline: line, logger: server.Logger, readClock: server.Ingest.ReadClock, endStream: cancel}
 	current := &stream{server: server, timeline: line, publisher: publisher, queuedBytes: semaphore.NewWeighted(maxQueuedBytes)}
-	if err := current.convertPackets(conversionCtx, connection, readPackets); err != nil && cmp.Or(ctx.Err(), conversionCtx.Err()) == nil {
+	switch err := current.convertPackets(conversionCtx, connection, readPackets); {
+	case err == nil || conversionCtx.Err() != nil:
+	case ctx.Err() != nil:
+		server.Logger.Warn("the conversion has failed during the stop, so its last frames are not published", "error", err)
+	default:
 		server.Ingest.NoteRefusal(fmt.Errorf("the encoder's stream is unsupported: %w", err))
 	}
 	publisher.publisher.Close()

@@ -109,7 +109,7 @@ type transcoder struct {
 func (server *Server) startTranscoder(ctx context.Context, first inputPacket, getMediaTime func() time.Duration, handleFrame func(frame outputFrame)) (*transcoder, error) {
 	command := exec.CommandContext(ctx, server.ffmpegPath, getTranscoderArguments(first, server.MainBitsPerSecond)...)
 	var log logHead
-	command.Stderr = &log
+	command.Stderr, command.SysProcAttr = &log, getProcessAttributes()
 	input, err := command.StdinPipe()
 	if err != nil {
 		return nil, err

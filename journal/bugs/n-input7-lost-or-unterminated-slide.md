@@ -21,6 +21,7 @@ The real case now exports the current slide, with and without the firewall.
 - By SRT without audio, a picture that fills its last packet has the packets of an encoder that stalls within a picture. Ending it would show a damaged one, so it waits for the next. No earlier slide is repeated meanwhile.
 
 **Open.** With B-frames or interlacing, ffmpeg's decoder keeps the last slide until the next picture. The earlier one is not aired as current, and [the export waits](n-input10-slides-and-audio-in-a-transcoder.md). No fix was tried: it needs a second transcoder that decodes from the last key frame.
+Marked: `TestLastReorderedOrInterlacedPictureIsPublishedInItsPause`.
 
 **Tests.** `TestFFmpegRetransmitsALastPictureThatWasLostWhole`, `TestSlideThatWasLostWholeIsRequestedAndReplacesItsPredecessor`, `TestPictureThatFillsItsLastTransportPacketEndsWhileAudioContinues` and
 `TestMainPictureWhoseSuccessorHasLeftTheTranscoderOnlyAsAThumbnailIsNotRepeatedAsCurrent`.
@@ -105,4 +106,4 @@ ffmpeg sends no report in a pause, so this has only deterministic tests.
 ## No fix: a paused video without audio
 
 Encoder A has no audio, and keeps its slide. Encoder B has stalled, and has changed its slide backstage. Neither sends a packet, so B's slide must stay off air, and A's does too until its next picture.
-[The export waits](n-input15-whole-turn-is-late.md) while that encoder is connected.
+[The export waits](n-input15-whole-turn-is-late.md) while that encoder is connected. Marked: `TestSlideWithoutAudioIsRepeatedOnRequest`.

@@ -8,6 +8,7 @@ import (
 	"github.com/pion/rtcp"
 
 	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/testbed/knownbug"
 )
 
 func (show *slideShow) sendVideoReport(packetCount uint32) {
@@ -42,5 +43,18 @@ func TestSlideIsRepeatedAsCurrentIfASenderReportOvertakesItOrCountsNoFurtherPack
 	show.waitWithRequests(5 * time.Second)
 	if !slices.ContainsFunc(show.frames[media.MainVideo], func(frame publishedFrame) bool { return frame.IsKey && frame.GetSourceTime() > endTime }) {
 		t.Error("no key frame is dated after the last sender report, expected a repetition of the current slide")
+	}
+}
+
+// An encoder that has stalled sends nothing either, and can have changed its slide.
+func TestSlideWithoutAudioIsRepeatedOnRequest(t *testing.T) {
+	test := newFixture(t)
+	test.deliverPackets(test.addSender(media.MainVideo, 0, 0).packetizeNext()...)
+	test.advanceTime(3 * time.Second)
+	test.checkCount(media.MainVideo, 1)
+	test.receiver.RequestKeyFrame(test.now, media.MainVideo)
+	test.advanceTime(3 * time.Second)
+	if bug := knownbug.ExpectFailure(t, "n-input7", "^no frame follows the request"); len(test.frames[media.MainVideo]) == 1 {
+		bug.Error("no frame follows the request, expected a repetition of the slide")
 	}
 }

@@ -76,7 +76,7 @@ func (group *pictureGroup) copyFrame(index, oldestIndex int, captureTime clock.I
 	frame := group.frames[index]
 	frame.CaptureTime, frame.SourceTime = captureTime, cmp.Or(min(group.replacedTime, group.confirmedTime), group.replacedTime, group.confirmedTime)
 	if oldestIndex+1 < group.frameCount {
-		frame.SourceTime = group.frames[min(oldestIndex+1, len(group.frames)-1)].GetSourceTime()
+		frame.SourceTime = group.frames[min(oldestIndex+1, len(group.frames)-1)].SourceTime // Its CaptureTime lacks the delay of the pacer.
 	}
 	return frame
 }

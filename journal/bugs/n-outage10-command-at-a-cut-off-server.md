@@ -21,7 +21,8 @@
 - In 9501342 the publishing program hears no server of its own region, and uses the cut-off fallback region. The feedback with the move went to a second, superseded program on another host.
   No path led to the first, and the promise permits that. A feedback now does not count for the epoch that it names as later than its receiver's.
 - In 9501255 the feedback arrived on a session that the speaker had replaced 18 ms before, and could not be decrypted. It obeyed the next one, 10 ms later.
-  A feedback now does not count if it acknowledges a counter above that of the speaker's last packet to that server.
+  A feedback now does not count if it acknowledges a counter above all that the speaker has sent to that server since its newest session began.
+  The first version compared with the last packet, and a tester (a model) showed that a second program's packets then hid delivered notices for up to 28 ms.
 
 `TestOffAirFrameIsJudgedByTheServersThatServeEachParticipant` has both, and still reports the leak after a notice that did reach the speaker.
 

@@ -64,12 +64,12 @@ func PeekPlaintext(packet []byte) (plaintext []byte, isTransport bool) {
 	return packet[transportHeaderBytes : len(packet)-tagBytes], true
 }
 
-// PeekCounter returns the counter of a transport packet, which is not encrypted.
-func PeekCounter(packet []byte) (counter uint32, isTransport bool) {
+// PeekHeader returns the receiver's session index and the counter of a transport packet, which are not encrypted.
+func PeekHeader(packet []byte) (index, counter uint32, isTransport bool) {
 	if _, isTransport = PeekPlaintext(packet); !isTransport {
-		return 0, false
+		return 0, 0, false
 	}
-	return binary.BigEndian.Uint32(packet[transportHeaderBytes-4:]), true
+	return binary.BigEndian.Uint32(packet), binary.BigEndian.Uint32(packet[4:]), true
 }
 
 // appendHeader appends the type and the session index that most control packets start with.

@@ -24,8 +24,8 @@ type packetDecoder struct {
 	servers map[Host]*serverState
 	// leases holds the attendees, by index, that have a lease which no neighbor has taken over.
 	leases map[int32]*leaseState
-	// speakerCounters has the counter of the last packet from a speaker with a fallback region to a server.
-	speakerCounters map[[2]Host]uint32
+	// speakerSessions is keyed by a speaker with a fallback region and a server.
+	speakerSessions map[[2]Host]*sessionHistory
 	// lastRequest is the latest packet of per-chunk requests that an attendee of the shard received.
 	lastRequest struct {
 		from, to        int32
@@ -34,7 +34,7 @@ type packetDecoder struct {
 }
 
 func newPacketDecoder(shard *Shard) *packetDecoder {
-	return &packetDecoder{shard: shard, servers: map[Host]*serverState{}, leases: map[int32]*leaseState{}, speakerCounters: map[[2]Host]uint32{}}
+	return &packetDecoder{shard: shard, servers: map[Host]*serverState{}, leases: map[int32]*leaseState{}, speakerSessions: map[[2]Host]*sessionHistory{}}
 }
 
 // readPacket returns a reader without messages if packet is not a transport packet.

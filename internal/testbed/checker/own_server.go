@@ -43,6 +43,20 @@ type offAirNotice struct {
 	OtherEpoch media.Epoch
 }
 
+// sessionHistory follows the sessions of all programs of a speaker to one server.
+type sessionHistory struct {
+	indices []uint32
+	// maxCounter is the highest that was sent since the newest session began. A replaced session sends nothing after that.
+	maxCounter uint32
+}
+
+func (history *sessionHistory) addPacket(index, counter uint32) {
+	if !slices.Contains(history.indices, index) {
+		history.indices, history.maxCounter = append(history.indices, index), 0
+	}
+	history.maxCounter = max(history.maxCounter, counter)
+}
+
 // primaryHistory is the region of the server that an attendee pings as its primary. That is its own server while it answers.
 type primaryHistory struct {
 	isInFallbackRegion bool
@@ -157,8 +171,8 @@ func readSpeakerMessage(packet []byte) (messageType byte, body []byte) {
 
 // trackLiveChunk takes a packet that a speaker sends to server.
 func (decoder *packetDecoder) trackLiveChunk(speaker, server Host, packet []byte) {
-	if counter, isTransport := session.PeekCounter(packet); isTransport {
-		decoder.speakerCounters[[2]Host{speaker, server}] = counter
+	if index, counter, isTransport := session.PeekHeader(packet); isTransport {
+		getOrCreate(decoder.speakerSessions, [2]Host{speaker, server}).addPacket(index, counter)
 	}
 	messageType, body := readSpeakerMessage(packet)
 	if messageType == speakerwire.DuplicateType {
@@ -186,7 +200,7 @@ func (decoder *packetDecoder) trackOffAirNotice(server, speaker Host, packet []b
 		return
 	}
 	feedback, err := speakerwire.ParseFeedback(body)
-	if feedback.LargestCounter > decoder.speakerCounters[[2]Host{speaker, server}] {
+	if feedback.LargestCounter > getOrCreate(decoder.speakerSessions, [2]Host{speaker, server}).maxCounter {
 		return // The speaker has replaced that session, and cannot decrypt the packet.
 	}
 	notice := offAirNotice{Time: decoder.shard.getTime()}

@@ -21,6 +21,8 @@ func TestOffAirFrameIsJudgedByTheServersThatServeEachParticipant(t *testing.T) {
 		isSpeakerConnectedHome, isSpeakerTold, isPrimarySilent bool
 		isLeak                                                 bool
 		feedback                                               speakerwire.Feedback
+		// sentHeaders has the session and the counter of each packet to east before the feedback.
+		sentHeaders [][2]byte
 	}
 	east, west := eastServer, westServer
 	for name, test := range map[string]testCase{
@@ -37,7 +39,12 @@ func TestOffAirFrameIsJudgedByTheServersThatServeEachParticipant(t *testing.T) {
 			informed: east, speakerServer: west, attendeeServer: west, isSpeakerTold: true, feedback: speakerwire.Feedback{MinGeneration: 1},
 		},
 		"a closed session of the speaker has been told": {
-			informed: east, speakerServer: west, attendeeServer: west, isSpeakerTold: true, feedback: speakerwire.Feedback{Receipts: speakerwire.Receipts{LargestCounter: 1}},
+			informed: east, speakerServer: west, attendeeServer: west, isSpeakerTold: true, feedback: speakerwire.Feedback{Receipts: speakerwire.Receipts{LargestCounter: 9}},
+			sentHeaders: [][2]byte{{1, 9}, {2, 0}},
+		},
+		"the speaker has been told beside a second program": {
+			informed: east, speakerServer: west, attendeeServer: west, isSpeakerTold: true, feedback: speakerwire.Feedback{Receipts: speakerwire.Receipts{LargestCounter: 9}},
+			sentHeaders: [][2]byte{{1, 8}, {2, 0}, {1, 9}, {2, 1}}, isLeak: true,
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -65,6 +72,11 @@ func TestOffAirFrameIsJudgedByTheServersThatServeEachParticipant(t *testing.T) {
 			})
 			if test.isSpeakerTold {
 				h.scheduleTask(offAirTime+step, func() {
+					for _, header := range test.sentHeaders {
+						packet := sealPlaintext(nil)
+						packet[3], packet[7] = header[0], header[1]
+						h.shard.NotePacketSent(speaker, east, 100, packet)
+					}
 					h.shard.NotePacketArrived(east, speaker, sealPlaintext(speakerwire.AppendFeedback(nil, &test.feedback)))
 				})
 			}

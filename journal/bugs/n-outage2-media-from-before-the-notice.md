@@ -14,4 +14,12 @@ A server that leaves the set stays rejected for the manifests that began before.
 
 **Cost.** Only for an attendee that plays another region's manifests at a command: it fetches up to 0.5 s again, and from a distant server part of that is late. No change of the protocol.
 
-**What remains.** A notice that is lost, or delayed beyond the playout delay, is replaced by the next `Status`. Frames that were due before then are played.
+## A lost notice
+
+**Symptom.** With the notice dropped, 25 muted frames were played until the next `Status`.
+
+**Fix.** A cell repeats it on UDP in its next two ticks, within 0.2 s. **Test.** `TestNeighborsPassOnNoMutedAudioAfterALostNotice`.
+
+**Cost.** With a fallback region, or a sibling that is down, each mute, move backstage, removal or end costs three small packets per attendee on UDP instead of one.
+
+**What remains.** An attendee that gets nothing from its server for those 0.2 s, or whose cell cannot pay for a packet, learns from the next `Status`.

@@ -168,6 +168,7 @@ func (cell *Cell) runTick() {
 		cell.logState()
 	}
 	cell.sweepClients()
+	cell.repeatNotice()
 	cell.assigner.publishCensus()
 	if !cell.isDraining {
 		cell.planner.updateLimits()

@@ -44,6 +44,7 @@ type cellState struct {
 	health            wire.Health
 	isDraining        bool
 	uninformedServers wire.UninformedServers
+	notice            uninformedNotice
 
 	clients   clientSet
 	sender    *peerlink.Sender

@@ -228,7 +228,7 @@ func (attendee *Attendee) runTick() {
 			attendee.stopInState(Left)
 		}
 	} else {
-		attendee.quality.handleTick(attendee.now)
+		attendee.quality.handleTick(attendee.now, attendee.connection.isStream && attendee.connection.hasFallbackSamples)
 		attendee.superviseConnection()
 		attendee.relayTimeline()
 	}

@@ -63,6 +63,9 @@ type qualityGovernor struct {
 	hasFailedProbe bool
 	// isProcessorBusy is true if the processor has stayed overloaded without the video. The end of that ends the backoff too.
 	isProcessorBusy bool
+	// isLimitInDoubt is true if the last overload was on TCP to the fallback region, and no relapse. After a loss, that long path is
+	// slower than the downlink, so the level rises at the first refusal of padding.
+	isLimitInDoubt bool
 }
 
 func newQualityGovernor(owner *mesh.Mesh) qualityGovernor {
@@ -89,7 +92,7 @@ func (governor *qualityGovernor) takeStarvation() (isStarved bool) {
 }
 
 // handleTick applies the measurements of the downlink, and tests a limited one.
-func (governor *qualityGovernor) handleTick(now clock.Instant) {
+func (governor *qualityGovernor) handleTick(now clock.Instant, isOnFallbackStream bool) {
 	if governor.mesh.IsProcessorOverloaded() {
 		governor.isProcessorBusy = governor.isProcessorBusy || governor.isLevelSettled(now)
 	} else if governor.isProcessorBusy {
@@ -99,6 +102,7 @@ func (governor *qualityGovernor) handleTick(now clock.Instant) {
 	switch {
 	case downlink.GetOverloadCount() != governor.overloadCount:
 		governor.overloadCount = downlink.GetOverloadCount()
+		governor.isLimitInDoubt = isOnFallbackStream && (governor.riseTime == 0 || now.Sub(governor.riseTime) >= relapseDuration)
 		governor.fitLevel(now, downlink.GetCapacity())
 	case governor.mesh.IsProbingSiteLink():
 		governor.mesh.ProbeSiteLink()
@@ -162,7 +166,7 @@ func (governor *qualityGovernor) probeDownlink(now clock.Instant) {
 		}
 	case verdict == pathrate.TooNarrow:
 		governor.setCapacity(max(measuredRate, governor.getRequiredRate(governor.maxLevel)))
-	case verdict == pathrate.Refused && governor.refusedCount < maxRefusedCount:
+	case verdict == pathrate.Refused && governor.refusedCount < maxRefusedCount && !governor.isLimitInDoubt:
 		governor.probeTime = now.Add(pathrate.RampInterval / 2)
 	case now.Sub(governor.fallTime) < governor.backoff && !governor.hasFailedProbe && governor.maxLevel == stripe.AudioLevel:
 		governor.maxLevel, governor.fittingLevel = stripe.PictureLevel, stripe.PictureLevel // The backoff withholds no picture.

@@ -25,7 +25,7 @@ It now permits the fallback region to that participant, while all usable servers
 
 - In 9500123 an office's supplier is blocked from the last server and moves to the fallback region. Its consumers follow the signer of its manifests without trying their backup, which works. They play meanwhile.
   `TestConsumerTriesItsBackupBeforeItFollowsItsSupplierToTheFallbackRegion` is marked.
-- No picture behind a proxy is [n-outage4](n-outage4-failed-promotions-take-the-floor.md#two-attempts-at-the-stall).
+- No picture behind a proxy is [n-outage4](n-outage4-failed-promotions-take-the-floor.md#the-stall).
 - 9100523 splits an audience during a cut of the backbone, which is [X4](x4-home-servers-unreachable.md#what-remains).
 - 8100443 is [described earlier](n-outage8-further-delivery-seeds.md).
 - Seeds below 8000000 keep their fallback region within 70 ms, since tests replay their trials. Three of them also run at a greater distance.

@@ -20,13 +20,21 @@ Six of those seeds still fail. Four were read, and their measured time falls int
 - Both regions then divide a floor that the audience needs, and members on TCP lose video for seconds. That is n-region1, and `TestAttendeesOnTCPKeepTheirVideoWhenTheirRegionReturns` is marked.
   [A larger share for the guests](x4-home-servers-unreachable.md#the-floor-of-a-failover) made it worse.
 - In seeds 7000441, 7001058 and 7002065 an attendee on TCP took a stall of its long path for a narrow downlink. It stayed at audio for as long as it used the fallback region, and 3 to 4 s more.
-  Resetting the level at the return would save only those seconds, and cost a really narrow link a second overload, so it was not built. `TestAttendeeOnTCPRegainsThePictureAfterAStallInTheFallbackRegion` is marked.
-  It has all three seeds, since any change of timing moves the stall from one to another.
+  Resetting the level at the return would save only those seconds, and cost a really narrow link a second overload, so it was not built.
 
-## Two attempts at the stall
+## The stall
 
-After a loss, TCP on the long path delivers 10 to 16 kB/s for a moment. Cells that have only their floor refuse the padding that would correct that estimate. Neither attempt was kept.
+After a loss, TCP on the long path delivers 10 to 16 kB/s for a moment. Cells that have only their floor refuse the padding that would correct that estimate. Two attempts were not kept:
 
 - Resetting the level at the return, if the downlink had no limit before, raised the picture of 7001058 and 7002065 from 0% to 34% and 40%. The limit is 50%.
 - Ignoring the first second of overloads on TCP to the fallback region passed both seeds. After the next change of the floor, 7002065 had two stalls 3.3 s apart and failed again.
   A downlink of 400 kbit/s shows its overloads 2.5 to 3 s apart too, so their timing cannot tell the two apart. Six such links were limited 3 s later, and had 22% of their audio instead of 41% for 4 s.
+
+**Fix.** After a first overload on that path, the level rises at the first refusal of padding instead of the eighth, 4 s sooner. An overload within 30 s of a rise is believed as before.
+
+**Test.** `TestAttendeeOnTCPRegainsThePictureAfterAStallInTheFallbackRegion`. Without the fix 7002065 fails, and so do 7004280 and 9501907. Which seeds have a stall moves with any change of timing:
+7000441 passed before the division of the floor, failed with it, and passed again after the next change.
+
+**Cost.** A link that is really narrow has its next overload sooner. With 6 of 24 such attendees at 400 kbit/s, the region had 93.4% and 93.6% of its audio on two seeds, instead of 93.9%. Doubting relapses too gave 92.0% on one.
+
+**Open.** The stall still costs the picture until a test of the downlink ends, which took 5 s in 9500907. `TestAttendeeOnTCPKeepsThePictureThroughAStallInTheFallbackRegion` is marked.

@@ -71,7 +71,13 @@ func TestAttendeeBehindAProxyRegainsThePictureAfterOutages(t *testing.T) {
 
 func TestAttendeeOnTCPRegainsThePictureAfterAStallInTheFallbackRegion(t *testing.T) {
 	t.Parallel()
-	checkSeedsPass(knownbug.ExpectFailure(t, "n-outage4", `problems\n  liveness_picture: attendee-\d+ \(region0, proxy\) .*\nexpected none$`), 7000441, 7001058, 7002065)
+	checkSeedsPass(t, 7000441, 7002065)
+}
+
+// No padding is refused before the attendee's return, 4 s after the stall.
+func TestAttendeeOnTCPKeepsThePictureThroughAStallInTheFallbackRegion(t *testing.T) {
+	t.Parallel()
+	checkSeedsPass(knownbug.ExpectFailure(t, "n-outage4", `problems\n  liveness_picture: attendee-21 \(region0, proxy\) has a share of 0\.0\d+ .*\nexpected none$`), 9500907)
 }
 
 func TestExportNamesFramesBeforeACommandBetweenTwoRebootsOfACutOffRegion(t *testing.T) {

@@ -22,4 +22,5 @@ This machine has no sound card, so only Chromium's substitute for one was measur
 
 **Cost.** A timer is the context's clock during a share. With twelve busy processes on four cores, 1 of 296 blocks of 100 ms had a glitch, against 2 with the device.
 
-**Test.** `TestCaptureHasNoOutputDeviceWhileItSharesATabsSound`.
+**Tests.** `TestCaptureHasNoOutputDeviceWhileItSharesATabsSound`. Marked as intermittent: `TestSharedTabKeepsItsPitchAfterAStallOfAPageThatPlaysOtherSpeakers`.
+On an overloaded machine it measured a shift of 0.6% to 2% in 14 of 20 runs, and in 1 of 4 without its pause.

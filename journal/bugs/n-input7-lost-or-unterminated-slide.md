@@ -74,6 +74,7 @@ The tester's case now shows the current picture 0.7 s after Go live, live and in
 **Rejected.** Replaying the packets into the running transcoder would give off-air pictures new timestamps. A second, temporary transcoder leaves the first one's next picture without its reference.
 
 **Cost.** One start of ffmpeg, the decoding of one group of up to 600 pictures, and one key frame for each such pause. A picture that arrives meanwhile waits for that. The recording has the last picture twice.
+A video that freezes backstage at its source has the packets of a pause, so its last picture now goes on air too.
 
 **What remains.** It needs progressive H.264 without B-frames. A live encoder with B-frames holds the last slide itself.
 

@@ -7,6 +7,7 @@ import (
 
 	"example.com/meshrelay/internal/testbed/checker"
 	"example.com/meshrelay/internal/testbed/plan"
+	"example.com/meshrelay/internal/testbed/simulator"
 )
 
 const (
@@ -21,6 +22,8 @@ type joinBurst struct {
 	duration                             time.Duration
 	// events follow the join in the scenario's list.
 	events string
+	// addFaults may be nil.
+	addFaults func(options *simulator.Options)
 }
 
 func simulateJoinBurst(t *testing.T, burst joinBurst) *checker.Result {
@@ -38,6 +41,9 @@ access_classes:
   - {name: proxy, share: 1%%, %[1]s, nat: udp_blocked}
 events: [{at: 0s, action: join, region: east, count: %[6]d, over: %[7]v}, %[8]s]`,
 		path, burst.network, burst.duration, burst.presentCount, burst.serverCount, burst.joinCount, time.Duration(burst.joinCount)*time.Second/750, burst.events)))
+	if burst.addFaults != nil {
+		burst.addFaults(&options)
+	}
 	for index := range options.Plan.Attendees {
 		if attendee := &options.Plan.Attendees[index]; index < burst.presentCount {
 			attendee.Class, attendee.Site = 1+index%2, plan.NoSite

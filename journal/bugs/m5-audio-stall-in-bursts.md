@@ -54,4 +54,4 @@ At full size, 8 seeds then had audio under 90% for 8 or 9 s and no violation, as
 **Cost.** Each speaker is asked for a key frame once a second for about 4 s. Small offices get main video about 4 s later. In those seconds, false reports are trimmed
 among the admitted members alone, as they already were while the others waited for their handshakes.
 
-**What remains.** The margin is 1 to 2 s, and a larger burst into one cell has none.
+**What remains.** The margin is 1 to 2 s, and a larger burst into one cell has none. `TestBurstIntoAnEmptyRegionHasAudioWithinFourSeconds` is marked: 28% of 3,000 pages have audio by then.

@@ -21,3 +21,4 @@ The worse figure was not traced.
 **Cost.** Newcomers behind the same address pass the queue too, and share that part of the floor.
 
 **What remains.** An attendee waits 1.5 s before it counts as silent. One with a new address, or one that dials a server without its session, waits like a newcomer.
+Nothing before the handshake identifies it. `TestPagesWhoseAddressChangesInABurstPassTheQueueOfHandshakes` is marked: those without UDP lose 5 s of audio.

@@ -31,3 +31,11 @@ So either the cap or the audio is missed. The relay keeps the cap.
 **Test.** `TestFloorCarriesTheAudioOf165OnTCP`, and `TestFloorKeepsTheAudioOf170WhenMoreAreOnTCP`. The second still has `audio_stall`.
 
 **Cost.** That audio arrives up to 90 ms later. Audio that is older than 260 ms at the server does not wait.
+
+## A second speaker
+
+Workload 3100419 has 245 attendees behind symmetric NATs, of whom 179 get audio for 1,490 kB/s. Their server's part of the floor is 1,748 kB/s, which leaves 1.29 MB in a window. One second of a second speaker cost 1.1 MB,
+and the reserve for seeds and control is 0.12. So that margin is used, and a trace shows the window's room at 230 kB for the next 2 s. 220 attendees would need 5 x 220 x 8.3 + 1,350 = 10,480 kB of a floor of 10,275.
+
+**A third attempt, not kept.** The refusals lower the plan, and the audio's cost stays high, so 23 attendees were taken off 2 to 4 s after the second speaker had stopped. Keeping them while the last second's egress fitted
+the allowance raised the audio of those 3 s from 64% to 67%, against 73% before and after. The loss began and ended at the same times.

@@ -75,3 +75,22 @@ func TestPagesWhoseAddressChangesInABurstPassTheQueueOfHandshakes(t *testing.T) 
 	})
 	checkAtLeast(bug, "audio_on_time of proxy", result.Classes["proxy"].AudioOnTime, 1-maxLostSeconds/measuredSeconds)
 }
+
+// Only a session debits a handshake and its retransmissions, and these attendees never receive the answer.
+func TestHandshakesThatAttendeesCannotReceiveKeepTheCap(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.ExpectFailure(t, "n-weak1", "^egress exceeded the cap")
+	result := runSimulation(t, newOptions(parseScenario(t, `warmup: 8s
+duration: 8s
+browser_share: 100%
+churn: {per_minute: 0%}
+regions: [{name: east, attendees: 30, speakers: 2, servers: 3, diameter: 25ms}]
+backbone: {default: {delay: 40ms}}
+access_classes:
+  - {name: proxy, share: 20%, uplink: 10Mbps, downlink: 40Mbps, delay: 10ms, nat: udp_blocked}
+  - {name: congested, share: 80%, uplink: 10Mbps, downlink: 1kbps, delay: 10ms, queue: 100ms, nat: udp_blocked}
+events: [{at: 0s, action: join, region: east, count: 900, over: 3s}]`))).Result
+	if tickCount := result.Violations["egress_cap"]; tickCount > 0 {
+		bug.Errorf("egress exceeded the cap for %v, expected never", time.Duration(tickCount)*tickDuration)
+	}
+}

@@ -27,10 +27,10 @@ less what the partner is using. It never loses what it has spent, so no server g
 | Before | 65% | 76% | 74% | 34% | 37% | 32% |
 | After | 61% | 72% | 79% | 30% | 34% | 29% |
 
-After the fix, 18 of the 19 were run and have no such window; 2000013 has its own test. Seed 2000272 exceeds the whole meeting's cap, before and after. Of 24 runs of seven of those workloads on other seeds,
+Six of the 19 were traced, and the others assigned by their events. After the fix, 18 were run and have no such window; 2000013 has its own test. Seed 2000272 exceeds the whole meeting's cap, before and after. Of 24 runs of seven of those workloads on other seeds,
 one exceeded a window, by the next kind. Two stalls grew: 3100137 from 3 to 10 s beyond the first 10, and 3100046 from 12 to 14.
 
-**Not kept.** During a split each side also cedes what the other really uses, so together they often mint only 50% to 90%. Ceding only the share gave 1.5 points more audio on 8 workloads, and kept the cap in them.
+**Not kept.** During a split each side also cedes what the other really uses, so together they often mint only 50% to 90%. Ceding only the share gave about 1 point more audio on 8 workloads, and kept the cap in them.
 But a home region that does not hear its guests mints everything, and only that rule then holds the guests back.
 
 ## Handshakes without a session

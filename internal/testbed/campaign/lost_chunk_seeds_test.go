@@ -15,12 +15,12 @@ func TestExportIsCompleteAfterAPowerLossUndoesADeletion(t *testing.T) {
 func TestExportIsCompleteWithoutChunksThatOneServerHadAcknowledged(t *testing.T) {
 	t.Parallel()
 	checkSeedsPass(knownbug.ExpectFailure(t, "n-campaign14",
-		`problems\n  wrong_export_status: count is \d; at [\d.]+ s export has every saved chunk, and is not complete [^\n]*acknowledged chunks of speaker 1's[^\n]*\nexpected none$`), 9501196)
+		`problems\n  wrong_export_status: count is 2; at [\d.]+ s export has every saved chunk, and is not complete [^\n]*acknowledged chunks of speaker 1's[^\n]*\nexpected none$`), 9501196)
 }
 
 // In this trial a spool loses chunks that its speaker had marked as off air, in a period that the control log has on air.
 func TestExportIsCompleteWithoutMarkedChunksOfADamagedSpool(t *testing.T) {
 	t.Parallel()
 	checkSeedsPass(knownbug.ExpectFailure(t, "n-campaign14",
-		`problems\n  wrong_export_status: count is \d; at [\d.]+ s export has every saved chunk, and is not complete [^\n]*speaker 2 in epoch [^\n]*\nexpected none$`), 9501545)
+		`problems\n  wrong_export_status: count is 2; at [\d.]+ s export has every saved chunk, and is not complete [^\n]*speaker 2 in epoch [^\n]*\nexpected none$`), 9501545)
 }

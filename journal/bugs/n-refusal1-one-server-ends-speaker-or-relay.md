@@ -8,9 +8,10 @@ A speaker with a new link exited with 1 when the other two servers paused for 4 
 **Cause.** The speaker, the relay and the rehearsal check of an idle agent took one server's refusal for that of all. Attendees already needed two.
 A relay also kept using the keys that its link's server published, although they did not cover its token.
 
-**Fix.** A token counts as invalid once two servers of the region agree, or its only one. A removal or revocation counts at once, since it comes from the control log.
+**Fix.** A speaker's token counts as invalid once two servers of the region agree, or its only one. A relay's takes a majority of all servers:
+with two, a tester (a model) of this fix saw 9 of 12 relays exit because another region had missed the key. A removal or revocation counts at once, since it comes from the control log.
 The relay prefers a deployment whose keys cover its token. In the rerun, all nine relays and the speaker kept running.
 
-**Tests.** `TestSpeakerIsRefusedOnlyWhenTwoServersRefuseItsToken`, `TestAdmissionIsRefusedOnlyWhenTwoServersFindTheTokenInvalid` and `TestRelayJoinsWhileItsGivenServerLacksTheKeyOfItsToken`.
+**Tests.** `TestSpeakerIsRefusedOnlyWhenTwoServersRefuseItsToken`, `TestAdmissionIsRefusedOnlyWhenTwoServersFindTheTokenInvalid`, `TestRelayIsRefusedOnlyByAMajorityOfTheServers` and `TestRelayJoinsWhileItsGivenServerLacksTheKeyOfItsToken`.
 
 **Cost.** While only one server of several answers, a program with an invalid token logs the refusal and keeps trying. An invalid rehearsal token costs two requests instead of one.

@@ -19,8 +19,10 @@ const admissionTimeout = 5 * time.Second
 var ErrAdmissionRefused = errors.New("the token is not accepted")
 
 // RequestAdmission checks token with serverURLs in turn. The result has a token only during a rehearsal. A token counts as
-// invalid once two servers agree, because one can have a wrong clock or lack a new key.
-func RequestAdmission(ctx context.Context, httpClient *http.Client, serverURLs []string, token string, identity AgentIdentity) (Admission, error) {
+// invalid once refusalQuorum servers agree, or all, because some can have a wrong clock or lack a new key.
+func RequestAdmission(
+	ctx context.Context, httpClient *http.Client, serverURLs []string, refusalQuorum int, token string, identity AgentIdentity,
+) (Admission, error) {
 	type answer struct {
 		admission Admission
 		refusal   error
@@ -33,7 +35,7 @@ func RequestAdmission(ctx context.Context, httpClient *http.Client, serverURLs [
 		admission, err := client.JoinRehearsal(ctx, identity)
 		problem, isProblem := errors.AsType[*httpapi.Problem](err)
 		if isProblem && (problem.Status == http.StatusForbidden ||
-			problem.Status == http.StatusUnauthorized && int(unauthorizedCount.Add(1)) >= min(2, len(serverURLs))) {
+			problem.Status == http.StatusUnauthorized && int(unauthorizedCount.Add(1)) >= min(refusalQuorum, len(serverURLs))) {
 			return answer{refusal: fmt.Errorf("%w: %w", ErrAdmissionRefused, err)}, nil
 		}
 		return answer{admission: admission}, err

@@ -31,7 +31,7 @@ func TestAdmissionIsRefusedOnlyWhenTwoServersFindTheTokenInvalid(t *testing.T) {
 			t.Cleanup(server.Close)
 			serverURLs = append(serverURLs, server.URL)
 		}
-		_, err := console.RequestAdmission(t.Context(), http.DefaultClient, serverURLs, "token", console.AgentIdentity{})
+		_, err := console.RequestAdmission(t.Context(), http.DefaultClient, serverURLs, 2, "token", console.AgentIdentity{})
 		if errors.Is(err, console.ErrAdmissionRefused) != test.isRefused || (err != nil) != test.isError {
 			t.Errorf("error is %v for the statuses %v, expected an error: %v, and a refusal: %v", err, test.statuses, test.isError, test.isRefused)
 		}

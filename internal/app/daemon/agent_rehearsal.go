@@ -22,6 +22,9 @@ import (
 // rehearsalPollInterval costs each of 18 servers 37 requests a second for 40,000 idle agents.
 const rehearsalPollInterval = time.Minute
 
+// rehearsalRefusalQuorum bounds the requests of each poll with an invalid token. A wrong refusal costs only that poll.
+const rehearsalRefusalQuorum = 2
+
 var errRehearsalOver = errors.New("the rehearsal is over")
 
 // startRehearsalPolling joins rehearsals while the agent is idle, until stop is called.
@@ -53,7 +56,7 @@ func (agent *AttendeeAgent) requestAdmission(ctx context.Context, identity conso
 	}
 	// A server that is down, starts or takes no part in the rehearsal fails the request, and so excludes nobody.
 	requestFrom := func(serverURLs []string) (console.Admission, error) {
-		admission, err := console.RequestAdmission(ctx, agent.source.client, shuffleCopy(serverURLs), token, identity)
+		admission, err := console.RequestAdmission(ctx, agent.source.client, shuffleCopy(serverURLs), rehearsalRefusalQuorum, token, identity)
 		if errors.Is(err, console.ErrAdmissionRefused) {
 			agent.logger.Debug("the rehearsal token was refused", "error", err)
 			return admission, nil

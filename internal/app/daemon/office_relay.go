@@ -185,7 +185,9 @@ func (relay *officeRelay) storeServers(fetched *config.Deployment) {
 // requestAdmission checks the token with any server. The result has a token only during a rehearsal.
 func (relay *officeRelay) requestAdmission(ctx context.Context, published *config.Deployment) (console.Admission, error) {
 	defer relay.source.client.CloseIdleConnections()
-	admission, err := console.RequestAdmission(ctx, relay.source.client, shuffleCopy(published.GetServerURLs()), relay.token, console.AgentIdentity{Subject: auth.Relay.String()})
+	serverURLs := shuffleCopy(published.GetServerURLs())
+	// A refusal ends the relay, and a whole region can have missed a new key, so it takes a majority.
+	admission, err := console.RequestAdmission(ctx, relay.source.client, serverURLs, len(serverURLs)/2+1, relay.token, console.AgentIdentity{Subject: auth.Relay.String()})
 	if errors.Is(err, console.ErrAdmissionRefused) {
 		return admission, fmt.Errorf("%w: %w", errRelayRefused, err)
 	}

@@ -166,6 +166,9 @@ func (attendee *Attendee) findServerSign(plaintext []byte) {
 // can help only through the seeds then. If all servers have failed, a search by everybody would spend the floor on their return.
 func (attendee *Attendee) isLeavingSearchToSeeds() bool {
 	connection := &attendee.connection
+	if backup := connection.backup; connection.suspectSince != 0 && backup.isEstablished() && backup.supplier.Link.LastReceive > connection.suspectSince.Add(streamStallTimeout) {
+		return false // Its packets keep an outage from starting, and the neighbors' manifests may be of a timeline that only it can tell.
+	}
 	return connection.isStream && (connection.suspectSince != 0 || connection.primary == nil) && !attendee.outage.isActive() &&
 		attendee.mesh.GetManifestAge() > attendee.playout.GetDelay() && attendee.mesh.GetServerNeed() == mesh.NoNeed
 }

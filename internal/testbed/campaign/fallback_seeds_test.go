@@ -59,3 +59,9 @@ func TestSupplierDropsARemovedAttendeeInTimeAfterARestartOfAllServers(t *testing
 		bug.Errorf("%s %s", example.Node, example.Detail)
 	}
 }
+
+// All servers restart. Its supplier on the LAN has sent the new timeline before the attendee suspected its primary.
+func TestOfficeMemberLeavesADeadPrimaryForABackupThatAnswers(t *testing.T) {
+	t.Parallel()
+	checkSeedsPass(t, 9500702)
+}

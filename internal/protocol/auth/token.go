@@ -40,6 +40,9 @@ const (
 	meetingSeparator = "~"
 )
 
+// ErrInvalidSignature is the error of VerifyToken for a token that none of the keys has signed.
+var ErrInvalidSignature = errors.New("token signature is invalid: the token is altered, truncated, signed with a retired key or from another deployment")
+
 // ErrExpired is wrapped by the error of VerifyToken for an authentic token that has expired.
 var ErrExpired = errors.New("token has expired")
 
@@ -127,7 +130,7 @@ func VerifyToken(primitives suite.Suite, keys []ed25519.PublicKey, token string,
 	}
 	message := append([]byte(signatureContext), payload...)
 	if !slices.ContainsFunc(keys, func(key ed25519.PublicKey) bool { return primitives.VerifySignature(key, message, signature) }) {
-		return Claims{}, errors.New("token signature is invalid: the token is altered, truncated, signed with a retired key or from another deployment")
+		return Claims{}, ErrInvalidSignature
 	}
 	claims, err := parseClaims(payload, meeting)
 	if err != nil {

@@ -89,8 +89,8 @@ func (handler sessionHandler) AcceptSession(_ clock.Instant, _ node.Endpoint, _ 
 	}
 	claims, err := auth.VerifyToken(handler.env.Suite, handler.config.Deployment.GetTokenKeys(), string(credential), handler.env.GetWallTime())
 	switch {
-	case err == nil && claims.Meeting != handler.control.Meeting && deployment.IsFallbackServer(handler.config.Server.Index):
-		err = session.ErrIgnore // A refusal is final, and the attendee's own region may run that meeting.
+	case deployment.IsFallbackServer(handler.config.Server.Index) && (err == nil && claims.Meeting != handler.control.Meeting || errors.Is(err, auth.ErrInvalidSignature)):
+		err = session.ErrIgnore // A refusal is final, and the attendee's own region may run that meeting or have a newer key.
 	case err == nil:
 		err = handler.checkAdmission(&claims)
 	case auth.IsSignedByAny(handler.env.Suite, handler.config.Deployment.DeferredTokenKeys, string(credential)):

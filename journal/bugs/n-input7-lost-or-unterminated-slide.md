@@ -108,3 +108,15 @@ ffmpeg sends no report in a pause, so this has only deterministic tests.
 
 Encoder A has no audio, and keeps its slide. Encoder B has stalled, and has changed its slide backstage. Neither sends a packet, so B's slide must stay off air, and A's does too until its next picture.
 [The export waits](n-input15-whole-turn-is-late.md) while that encoder is connected. Marked: `TestSlideWithoutAudioIsRepeatedOnRequest`.
+
+## Layers in another order
+
+**Found by** a tester (a model), as a regression of the key frame after motion.
+
+**Symptom.** A slide that arrived while that transcoder started was missing in 9 of 40 later turns, with exit status 0.
+
+**Cause.** Two pictures that enter a transcoder together leave it in any order of layers. The time of the last picture of either layer then fell, and marked both layers as replaced.
+
+**Fix.** Each layer has its own time. The thumbnail stands for the main pictures that it drops. **Cost.** None.
+
+**Test.** `TestEachLayerRepeatsItsSlideAsCurrentOnlyIfThatIsTheLast`.

@@ -38,8 +38,8 @@ type framePublisher struct {
 
 	mutex              sync.Mutex
 	hasAudio, hasVideo bool
-	// These are the media times of the last picture of either layer, the last one of the main video, and the last audio frame.
-	pictureTime, mainPictureTime, audioTime time.Duration
+	// These are the media times of the last thumbnail, the last picture of the main video, and the last audio frame.
+	thumbnailTime, mainPictureTime, audioTime time.Duration
 	// stillTime is the media time of the last key frame that repeats a paused video's last picture, or 0.
 	stillTime time.Duration
 	// pictureDelay is the last picture's lateness if it was sparse. It then plays when it leaves the transcoder, and does not delay the audio.
@@ -74,11 +74,14 @@ func (output *framePublisher) publishStillKeyFrame(frame outputFrame) {
 
 func (output *framePublisher) passFrame(now clock.Instant, receiver *rtpinput.Receiver, frame outputFrame) error {
 	kind, tickCount := videoTrack, convertToTicks(frame.mediaTime)
-	if frame.pid == audioPID {
+	switch frame.pid {
+	case audioPID:
 		kind, tickCount = audioTrack, tickCount*audioTicksPerSecond/convertToTicks(time.Second)
 		output.audioTime = frame.mediaTime
-	} else if output.pictureTime = frame.mediaTime; frame.pid == mainPID {
+	case mainPID:
 		output.mainPictureTime = frame.mediaTime
+	default:
+		output.thumbnailTime = frame.mediaTime
 	}
 	if err := output.addTrack(receiver, frame.pid); err != nil {
 		return err
@@ -95,20 +98,29 @@ func (output *framePublisher) passFrame(now clock.Instant, receiver *rtpinput.Re
 		output.pictureDelay = 0
 		output.delays[kind].addLateness(now, lateness, output.timeline.getMuxerJitter())
 	}
-	hasVideoBacklog := !isVideoSparse && output.timeline.getLastTime(videoTrack)-output.pictureTime > minVideoBacklog
+	hasVideoBacklog := !isVideoSparse && output.timeline.getLastTime(videoTrack)-max(output.mainPictureTime, output.thumbnailTime) > minVideoBacklog
 	return receiver.HandleDatedFrame(now, uint32(frame.pid), uint32(tickCount), frame.payload, &rtpinput.Dating{
-		MediaTime:         frame.mediaTime,
-		GetPlayoutTime:    func() clock.Instant { return output.timeline.getPlayoutTime(frame.mediaTime) },
-		PictureDelay:      output.pictureDelay,
-		ReplacedTime:      output.getReplacedTime(output.pictureTime),
-		MainReplacedTime:  output.getReplacedTime(output.mainPictureTime),
-		IsVideoSparse:     isVideoSparse,
-		GetInitialQueue:   output.timeline.getInitialQueue,
-		LiveDelay:         output.getSteadyDelay(),
-		GetSourceSpan:     func() (earliest, latest clock.Instant) { return output.timeline.getSourceSpan(frame.mediaTime) },
-		HasVideoBacklog:   hasVideoBacklog,
-		PendingSourceTime: output.getPendingSourceTime(),
+		MediaTime:             frame.mediaTime,
+		GetPlayoutTime:        func() clock.Instant { return output.timeline.getPlayoutTime(frame.mediaTime) },
+		PictureDelay:          output.pictureDelay,
+		ThumbnailReplacedTime: output.getReplacedTime(output.getThumbnailEnd()),
+		MainReplacedTime:      output.getReplacedTime(output.mainPictureTime),
+		IsVideoSparse:         isVideoSparse,
+		GetInitialQueue:       output.timeline.getInitialQueue,
+		LiveDelay:             output.getSteadyDelay(),
+		GetSourceSpan:         func() (earliest, latest clock.Instant) { return output.timeline.getSourceSpan(frame.mediaTime) },
+		HasVideoBacklog:       hasVideoBacklog,
+		PendingSourceTime:     output.getPendingSourceTime(),
 	})
+}
+
+// getThumbnailEnd returns the time of the last picture for which the last thumbnail stands, since that layer drops some. The
+// layers leave the transcoder in any order.
+func (output *framePublisher) getThumbnailEnd() time.Duration {
+	if output.mainPictureTime-output.thumbnailTime >= maxHeldVideo {
+		return output.thumbnailTime
+	}
+	return max(output.mainPictureTime, output.thumbnailTime)
 }
 
 // getReplacedTime returns 0 unless a later picture than the one at pictureTime has arrived, or can have been lost.

@@ -24,9 +24,8 @@ type Dating struct {
 	IsVideoSparse bool
 	// HasVideoBacklog is true while pictures wait for the transcoder, so that the last one does not show the present.
 	HasVideoBacklog bool
-	// ReplacedTime is 0, or from when on a picture that the transcoder still holds can have replaced its last one.
-	// MainReplacedTime is the same for the main video alone.
-	ReplacedTime, MainReplacedTime clock.Instant
+	// Each is 0, or from when on a picture that the transcoder still holds can have replaced the last one of that layer.
+	ThumbnailReplacedTime, MainReplacedTime clock.Instant
 	// PendingSourceTime is that of media.Frame, for all frames that are published from now on.
 	PendingSourceTime clock.Instant
 	minPlayoutTime    clock.Instant
@@ -45,7 +44,7 @@ func (receiver *Receiver) HandleDatedFrame(now clock.Instant, ssrc, timestamp ui
 	if capture := receiver.findClock(ssrc); capture != nil {
 		capture.senderTime, capture.senderTimestamp = clock.Instant(dating.MediaTime), timestamp
 	}
-	defer receiver.noteMissingPicture(dating.ReplacedTime)
+	defer receiver.thumbnail.group.noteMissingPicture(dating.ThumbnailReplacedTime)
 	defer receiver.main.group.noteMissingPicture(dating.MainReplacedTime)
 	return receiver.addWholeFrame(now, ssrc, timestamp, payload, dating)
 }

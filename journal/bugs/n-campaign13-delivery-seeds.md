@@ -29,3 +29,11 @@ It now permits the fallback region to that participant, while all usable servers
 - 9100523 splits an audience during a cut of the backbone, which is [X4](x4-home-servers-unreachable.md#what-remains).
 - 8100443 is [described earlier](n-outage8-further-delivery-seeds.md).
 - Seeds below 8000000 keep their fallback region within 70 ms, since tests replay their trials. Three of them also run at a greater distance.
+
+## After these fixes
+
+Of 450 new seeds from 9600000, three failed on a67297a1.
+
+- In 9600354 and 9600363 an attendee on TCP is still in the fallback region after the recovery time, and a stall of that path costs it 5% to 8% of its audio. Both pass on b3f5b84e, where their timing differs.
+- In 9600169 the export withholds 4.6 s before an end that it cannot date, since the region that took the end lost power 2.7 s later. It fails on b3f5b84e too, and was not traced further.
+  `TestExportHasTheFramesBeforeAnEndWhoseRegionLosesPower` is marked.

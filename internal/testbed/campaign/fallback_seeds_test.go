@@ -65,3 +65,10 @@ func TestOfficeMemberLeavesADeadPrimaryForABackupThatAnswers(t *testing.T) {
 	t.Parallel()
 	checkSeedsPass(t, 9500702)
 }
+
+// The region that takes the end loses power 2.7 s later, and the export withholds frames from before that command.
+func TestExportHasTheFramesBeforeAnEndWhoseRegionLosesPower(t *testing.T) {
+	t.Parallel()
+	checkSeedsPass(knownbug.ExpectFailure(t, "n-campaign13",
+		`problems\n  on_air_not_exported: count is \d{3}; at 2[89]\.\d+ s [^\n]*\(marked: false, [^\n]*cannot be dated closely enough[^\n]*\nexpected none$`), 9600169)
+}

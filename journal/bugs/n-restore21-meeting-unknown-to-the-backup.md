@@ -7,9 +7,10 @@
 **Cause.** A restore marked only the meetings that its backup named. For any other, the region looked like one that had been down throughout, and signed an empty seal.
 
 **Fix.** `restore` records its time and the backup's meetings in `.restore.json`. The region signs any other meeting that opened before that time only as restored, so its export exits with 3.
+A tester (a model) of that change restored one server and started the others empty, which signed first. The mark is now set while the meeting runs, so it reaches them.
 
 **Test.** `TestRestoredRegionDoesNotSealAMeetingThatOpenedAfterItsBackup`, which also requires 0 for the next meeting.
 
 **Cost.** One file. The comparison uses wall clocks, so the restoring host must not be behind by the time between the opening and the restore. Such a meeting is unverified even if the region recorded nothing of it.
 
-**Open.** A region that loses all its disks and starts empty has no such record, and still signs. So does one that gets another region's seal over 0.5 s before the installation's log.
+**Open.** A region that loses all its disks and starts empty has no such record, and still signs. So can empty servers beside one restored server, if the meeting has ended before they start. So does one that gets another region's seal over 0.5 s before the installation's log.

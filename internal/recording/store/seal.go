@@ -51,6 +51,9 @@ func (store *Store) updateSeal(now clock.Instant, log *meetingLog) {
 		*seal = sealState{}
 		return
 	}
+	if store.isPhaseKnown && !store.isOver(log) {
+		store.detectRestore(log) // Siblings that have started empty must learn of it before they sign.
+	}
 	known := log.durable.GetUnion(log.ledger.expected)
 	if len(known) == 0 && seal.IsEmpty() {
 		return
@@ -86,14 +89,19 @@ func (store *Store) updateSeal(now clock.Instant, log *meetingLog) {
 	log.mergeSeal(own)
 }
 
-// selectSigners returns the region if the seal of log lists every chunk that was saved before savedTime, and otherwise at most
-// this server. Such a chunk was on two servers, so that needs the lists of all servers, or of all but one if none of those is stale.
-func (store *Store) selectSigners(log *meetingLog, savedTime clock.Instant) []segment.SignerID {
+// detectRestore sets isRestored if Config.IsLostInRestore holds, unless the region signed log before it lost its disks.
+func (store *Store) detectRestore(log *meetingLog) {
 	region := store.config.Deployment.Regions[store.config.ID.Region].Name
 	if !log.seal.isRestored && !log.seal.HasRegion(region) && store.config.IsLostInRestore != nil && store.config.IsLostInRestore(log.id) {
 		log.seal.isRestored, log.ledger.isDirty = true, true
 	}
-	if log.seal.isRestored {
+}
+
+// selectSigners returns the region if the seal of log lists every chunk that was saved before savedTime, and otherwise at most
+// this server. Such a chunk was on two servers, so that needs the lists of all servers, or of all but one if none of those is stale.
+func (store *Store) selectSigners(log *meetingLog, savedTime clock.Instant) []segment.SignerID {
+	region := store.config.Deployment.Regions[store.config.ID.Region].Name
+	if store.detectRestore(log); log.seal.isRestored {
 		region = segment.GetRestoredName(region)
 	}
 	getServerSigner := func(index int) segment.SignerID { return segment.GetSignerID(region + "/" + strconv.Itoa(index)) }

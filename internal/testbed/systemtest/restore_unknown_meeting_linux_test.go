@@ -3,15 +3,25 @@ package systemtest_test
 import (
 	"net/http"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
+	"example.com/meshrelay/internal/app/archive"
 	"example.com/meshrelay/internal/app/config"
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
 func TestRestoredRegionDoesNotSealAMeetingThatOpenedAfterItsBackup(t *testing.T) {
+	t.Parallel()
+	for _, restoredNames := range [][]string{{"far-1", "far-2"}, {"far-2"}} {
+		t.Run(strings.Join(restoredNames, " "), func(t *testing.T) { checkRestoreOfAnEarlierBackup(t, restoredNames) })
+	}
+}
+
+// checkRestoreOfAnEarlierBackup starts the region's other servers empty.
+func checkRestoreOfAnEarlierBackup(t *testing.T, restoredNames []string) {
 	t.Parallel()
 	meeting, cluster := writeLoopbackRegions(t, []string{"lab", "far"}, 2, requireProducer)
 	servers, backupDirectory := meeting.startNamedServers(t, "recording reconciled with all siblings", "lab-1", "lab-2", "far-1", "far-2"), t.TempDir()
@@ -42,10 +52,16 @@ func TestRestoredRegionDoesNotSealAMeetingThatOpenedAfterItsBackup(t *testing.T)
 	killProcesses(t, servers[2:]...)
 	for _, name := range []string{"far-1", "far-2"} {
 		testutil.CheckNoError(t, os.RemoveAll(meeting.getDataDirectory(name)))
+	}
+	for _, name := range restoredNames {
 		runCommand(t, "", executable, "recording", "restore", "--config", config.GetServerConfigPath(meeting.directory, name), "--from", backupDirectory)
 	}
 	meeting.startNamedServers(t, "recording reconciled with all siblings", "far-1", "far-2")
 	waitForAllServers()
+	testutil.WaitUntil(t, "the ledger of far-1 has the restore", func() bool {
+		listing, err := archive.DirectorySource{Files: os.DirFS(meeting.getDataDirectory("far-1"))}.ListFiles(t.Context(), "q2")
+		return err == nil && listing.IsRestored
+	})
 	endAndExport(3, "region far was restored from a backup")
 
 	holdMeeting("q3")

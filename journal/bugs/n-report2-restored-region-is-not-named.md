@@ -8,6 +8,8 @@
 
 **Fix.** A part stands for its region only if its server sampled the live meeting.
 
-**Test.** `TestRegionWhoseServersNeverSampledTheLiveMeetingIsMissing`.
+A tester (a model) of that fix restored a backup from during the meeting, and emptied the disks in it. The report now also names each interval of 5 s or more that only other regions sampled.
 
-**Cost.** None.
+**Tests.** `TestRegionWhoseServersNeverSampledTheLiveMeetingIsMissing` and `TestRegionThatLacksAPartOfTheLiveTimeIsNamed`.
+
+**Cost.** The warning also appears for a region without attendees that was down, and if two regions' clocks differ by 5 s or more.

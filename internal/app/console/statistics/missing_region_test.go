@@ -25,3 +25,19 @@ func TestRegionWhoseServersNeverSampledTheLiveMeetingIsMissing(t *testing.T) {
 		}
 	}
 }
+
+func TestRegionThatLacksAPartOfTheLiveTimeIsNamed(t *testing.T) {
+	for _, test := range []struct {
+		startOffset, sampledSeconds int
+		expected                    string
+	}{{0, 60, ""}, {2, 56, ""}, {0, 8, "america has figures for 52 s"}, {40, 20, "america has figures for 40 s"}} {
+		europe, america := newRun("europe-1", startSecond), newRun("america-1", startSecond+int64(test.startOffset))
+		america.Recorder = statistics.NewRecorder(period, nil, "america", "america-1")
+		europe.addSeconds(60, cell.Attendee{Subject: "ann"})
+		america.addSeconds(test.sampledSeconds)
+		warnings := strings.Join(buildReport(europe, america).Warnings, " ")
+		if !strings.Contains(warnings, test.expected) || test.expected == "" && warnings != "" {
+			t.Errorf("warnings are %q for %+v, expected %q", warnings, test, test.expected)
+		}
+	}
+}

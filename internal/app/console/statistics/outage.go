@@ -44,17 +44,21 @@ func listOutages(region string, parts []*Part, audiences map[string]audience, en
 		if outage[1]-outage[0] < minOutageSeconds {
 			continue
 		}
-		var subjects []string
-		for subject, record := range audiences[region] {
-			if record.sumSecondsIn(Span{outage[0] - minOutageSeconds, outage[0]}) > 0 {
-				subjects = append(subjects, subject)
-			}
-		}
-		if len(subjects) > 0 {
+		if subjects := audiences[region].listSubjectsBefore(outage); len(subjects) > 0 {
 			warnings = append(warnings, describeOutage(region, outage, subjects, audiences, parts))
 		}
 	}
 	return warnings
+}
+
+// listSubjectsBefore returns the people who were present at the start of outage.
+func (people audience) listSubjectsBefore(outage Span) (subjects []string) {
+	for subject, record := range people {
+		if record.sumSecondsIn(Span{outage[0] - minOutageSeconds, outage[0]}) > 0 {
+			subjects = append(subjects, subject)
+		}
+	}
+	return subjects
 }
 
 // describeOutage returns the warning for an outage of region. subjects were present at its start.
@@ -90,8 +94,13 @@ func describeOutage(region string, outage Span, subjects []string, audiences map
 }
 
 // sumSecondsIn returns the seconds of interval in which the person was present.
-func (record *AttendeeRecord) sumSecondsIn(interval Span) (seconds int64) {
-	for _, span := range record.Spans {
+func (record *AttendeeRecord) sumSecondsIn(interval Span) int64 {
+	return sumOverlap(record.Spans, interval)
+}
+
+// sumOverlap returns the seconds of interval that the disjoint spans cover.
+func sumOverlap(spans []Span, interval Span) (seconds int64) {
+	for _, span := range spans {
 		seconds += max(min(span[1], interval[1])-max(span[0], interval[0]), 0)
 	}
 	return seconds

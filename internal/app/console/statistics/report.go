@@ -123,6 +123,8 @@ func BuildReport(period Period, parts []*Part, capShare float64) *Report {
 	for _, part := range parts {
 		report.AddActions(part.Actions)
 	}
+	hostedAudiences := groupByServingRegion(parts)
+	report.Warnings = append(report.Warnings, listUnsampledTimes(parts, hostedAudiences)...)
 	parts = selectPartsWithSamples(parts)
 	everyone, audiences, partsByRegion := audience{}, map[string]audience{}, map[string][]*Part{}
 	for _, part := range parts {
@@ -135,7 +137,6 @@ func BuildReport(period Period, parts []*Part, capShare float64) *Report {
 			audiences[part.Region].addRecord(part, &part.Attendees[index])
 		}
 	}
-	hostedAudiences := groupByServingRegion(parts)
 	total := selectSeries(parts, Scope{}, everyone)
 	report.Total, report.Timeline = buildRow(parts, Scope{}, everyone, capShare), total.getPoints(capShare)
 	if len(parts) > 0 {

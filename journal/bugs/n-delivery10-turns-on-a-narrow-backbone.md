@@ -10,6 +10,10 @@ Each of a region's servers has its own limit, so the next forwarder began withou
 **Fix.** The limit records whether main video has passed whole since it last shed. If not, its last rate applies again at the next turn. So it does if a sibling is shedding on that link.
 In simulation, turns of 4 and 10 s keep over 99% of the audio instead of 61% to 89%.
 
-**Test.** `TestTurnsCostNoAudioOnALinkTooNarrowForThePicture`, which also requires that nothing is shed a minute after the link widens.
+**A regression of that fix.** A tester (a model) of it saw main video return 28 to 44 s after the link had recovered, instead of 2 to 8 s, since each server rose from 0 in its own turns.
+An idle server's rate now rises and falls with that of a sibling that sheds, and a resumed limit counts only once it sheds.
 
-**Cost.** A server whose turn ended while it shed sends only the thumbnail for up to about 11 s of its next turn, even if the link has recovered. That is calculated from the limit's growth.
+**Tests.** `TestTurnsCostNoAudioOnALinkTooNarrowForThePicture` and `TestMainVideoReturnsSoonAfterANarrowLinkRecoversDuringTurns`.
+
+**Cost.** After a recovery during turns, main video is shed for 9 to 16 s in simulation, about as long as for one speaker. Before, a turn ended that at once.
+A server whose turn ended while it shed starts its next one from that rate, however much later.

@@ -62,7 +62,9 @@ const (
 	burstDuration = 250 * time.Millisecond
 	// Shown video that sheds a third of its bytes is of no use to viewers, and only probes the link. It then has probeBurstDuration
 	// and a third of its queueing delay, so that a failed probe costs no audio.
-	probeBurstDuration = 50 * time.Millisecond
+	probeBurstDuration, probeDelayDivisor = 50 * time.Millisecond, 3
+	// maxFollowedRate, in bytes per second, exceeds any main video, and keeps the growth of an unused limit finite.
+	maxFollowedRate = 1e9
 	// releaseDelay is how long a limit must shed nothing before it is removed. It exceeds the interval of key frames.
 	releaseDelay = 3 * time.Second
 )
@@ -100,6 +102,8 @@ type classLimit struct {
 	// passed whole for holdDuration. The limit of an idle class lapses without that proof.
 	offerTime  clock.Instant
 	isUnproven bool
+	// isResumed is true from resumeMainLimit until the limit sheds or falls.
+	isResumed bool
 	// sentBytes and shedBytes count since the last decision, and excessCount counts the consecutive decisions above the class's delay.
 	sentBytes, shedBytes, excessCount int
 }
@@ -118,7 +122,7 @@ func (controller *congestionController) admitMessage(now clock.Instant, class tr
 		limit.tokens = min(limit.tokens+limit.rate*now.Sub(limit.refillTime).Seconds(), limit.rate*burst.Seconds())
 		limit.refillTime = now
 		if limit.tokens <= 0 {
-			limit.shedTime, limit.shedBytes, limit.isUnproven = now, limit.shedBytes+cost, true
+			limit.shedTime, limit.shedBytes, limit.isUnproven, limit.isResumed = now, limit.shedBytes+cost, true, false
 			return false
 		}
 		limit.tokens -= float64(cost)
@@ -136,21 +140,21 @@ func (controller *congestionController) resumeMainLimit(now clock.Instant, isNar
 		limit.isUnproven = false
 	}
 	if !limit.isActive && (limit.isUnproven || isIdle && isNarrow) {
-		limit.isActive, limit.isUnproven, limit.shedTime = true, false, now
+		limit.isActive, limit.isResumed, limit.isUnproven, limit.shedTime = true, true, false, now
 	}
 	limit.offerTime = now
 }
 
 func (controller *congestionController) getMaxQueueDelay(class trafficClass) time.Duration {
 	if controller.limits[class].isProbing {
-		return classPolicies[class].maxQueueDelay / 3
+		return classPolicies[class].maxQueueDelay / probeDelayDivisor
 	}
 	return classPolicies[class].maxQueueDelay
 }
 
 // isLimiting reports whether lowestClass or a higher one has a limit.
 func (controller *congestionController) isLimiting(lowestClass trafficClass) bool {
-	return slices.ContainsFunc(controller.limits[lowestClass:], func(limit classLimit) bool { return limit.isActive || limit.isPaused })
+	return slices.ContainsFunc(controller.limits[lowestClass:], func(limit classLimit) bool { return limit.isActive && !limit.isResumed || limit.isPaused })
 }
 
 // addSample takes a measurement of any of the region's servers, whose least round trip is roundTrip.
@@ -204,14 +208,32 @@ func (controller *congestionController) increaseLimits(now clock.Instant) {
 		if !limit.isActive {
 			continue
 		}
-		growth := limit.rate*classPolicies[class].growthPerSecond + linearGrowth
-		if math.Abs(limit.rate-limit.overflowRate) < plateauShare*limit.overflowRate {
-			growth = limit.rate * plateauGrowth
-		}
-		if now.Sub(limit.excessTime) >= holdDuration {
-			limit.rate += growth * elapsed.Seconds()
-		}
+		limit.increaseRate(now, elapsed, classPolicies[class].growthPerSecond)
 		return
+	}
+}
+
+func (limit *classLimit) increaseRate(now clock.Instant, elapsed time.Duration, growthPerSecond float64) {
+	growth := limit.rate*growthPerSecond + linearGrowth
+	if math.Abs(limit.rate-limit.overflowRate) < plateauShare*limit.overflowRate {
+		growth = limit.rate * plateauGrowth
+	}
+	if now.Sub(limit.excessTime) >= holdDuration {
+		limit.rate += growth * elapsed.Seconds()
+	}
+}
+
+// followSibling precedes addSample while a sibling limits main video on the same link. Both see the same queue, so the rate that
+// resumeMainLimit applies rises and falls with the sibling's.
+func (controller *congestionController) followSibling(now clock.Instant, queueDelay time.Duration) {
+	limit, policy := &controller.limits[mainClass], classPolicies[mainClass]
+	switch {
+	case limit.isActive:
+	case queueDelay > policy.maxQueueDelay/probeDelayDivisor:
+		limit.rate, limit.excessTime = 0, now
+	default:
+		limit.increaseRate(now, min(now.Sub(controller.sampleTime), time.Second), policy.growthPerSecond)
+		limit.rate = min(limit.rate, maxFollowedRate)
 	}
 }
 
@@ -249,6 +271,6 @@ func (limit *classLimit) decreaseRate(now clock.Instant, elapsed time.Duration, 
 	if limit.isActive {
 		limit.overflowRate = min(limit.overflowRate, limit.rate)
 	}
-	limit.isActive, limit.rate, limit.tokens = true, limit.overflowRate*factor, 0
+	limit.isActive, limit.isResumed, limit.rate, limit.tokens = true, false, limit.overflowRate*factor, 0
 	limit.refillTime, limit.shedTime, limit.excessTime = now, now, now
 }

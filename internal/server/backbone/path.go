@@ -100,6 +100,9 @@ func (links *Links) measurePath(now clock.Instant, peer *Peer, message heartbeat
 	links.compareLoss(now, peer, sample)
 	controller := &links.controllers[peer.ID.Region]
 	wasLimiting := controller.isLimiting(unshownClass)
+	if links.isSiblingShedding(now, peer.ID.Region) {
+		controller.followSibling(now, sample.queueDelay)
+	}
 	controller.addSample(now, sample, peer.Clock.GetMinRoundTrip())
 	peer.path.overflow.AddSample(sample.duration, sample.sentCount, sample.lostCount)
 	controller.checkOverflow(now, &peer.path.overflow)
@@ -150,11 +153,15 @@ func (links *Links) IsSheddingMainVideo(now clock.Instant, region uint8) bool {
 // admitVideo reports whether a message of class may be sent to region now. While any server of this region sheds shown video
 // there, none sends a lower class: requests for what was shed would otherwise fill the link.
 func (links *Links) admitVideo(now clock.Instant, region uint8, class trafficClass, messageBytes int) bool {
-	isNarrow := links.narrowRegions.hasRegion(region) || slices.ContainsFunc(links.GetSiblings(), func(sibling *Peer) bool {
-		return sibling.narrowRegions.hasRegion(region) && sibling.IsReachable(now) && sibling.reachableRegions.hasRegion(region)
-	})
+	isNarrow := links.narrowRegions.hasRegion(region) || links.isSiblingShedding(now, region)
 	if class == mainClass {
 		links.controllers[region].resumeMainLimit(now, isNarrow)
 	}
 	return (class >= mainClass || !isNarrow) && links.controllers[region].admitMessage(now, class, messageBytes)
+}
+
+func (links *Links) isSiblingShedding(now clock.Instant, region uint8) bool {
+	return slices.ContainsFunc(links.GetSiblings(), func(sibling *Peer) bool {
+		return sibling.narrowRegions.hasRegion(region) && sibling.IsReachable(now) && sibling.reachableRegions.hasRegion(region)
+	})
 }

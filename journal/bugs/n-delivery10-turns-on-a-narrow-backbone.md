@@ -15,5 +15,5 @@ An idle server's rate now rises and falls with that of a sibling that sheds, and
 
 **Tests.** `TestTurnsCostNoAudioOnALinkTooNarrowForThePicture` and `TestMainVideoReturnsSoonAfterANarrowLinkRecoversDuringTurns`.
 
-**Cost.** After a recovery during turns, main video is shed for 9 to 16 s in simulation, about as long as for one speaker. Before, a turn ended that at once.
+**Cost.** After a recovery during turns, main video is shed for 9 to 16 s in simulation. On real processes it was missing for 14 s in two runs, as for one speaker; an earlier form of the change had 21 and 35 s on busy cores. Before, a turn ended that at once.
 A server whose turn ended while it shed starts its next one from that rate, however much later.

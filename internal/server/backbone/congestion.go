@@ -158,7 +158,7 @@ func (controller *congestionController) isLimiting(lowestClass trafficClass) boo
 }
 
 // addSample takes a measurement of any of the region's servers, whose least round trip is roundTrip.
-func (controller *congestionController) addSample(now clock.Instant, sample pathSample, roundTrip time.Duration) {
+func (controller *congestionController) addSample(now clock.Instant, sample pathSample, roundTrip time.Duration, isSiblingShedding bool) {
 	controller.samples = append(controller.samples, delaySample{time: now, delay: sample.queueDelay})
 	for len(controller.samples) > 2 && now.Sub(controller.samples[0].time) > sampleWindow {
 		controller.samples = slices.Delete(controller.samples, 0, 1)
@@ -176,6 +176,9 @@ func (controller *congestionController) addSample(now clock.Instant, sample path
 			limit.excessTime = now
 			isOnset = isOnset || limit.excessCount == 0
 		}
+	}
+	if isSiblingShedding {
+		controller.followSibling(now, queueDelay)
 	}
 	controller.increaseLimits(now)
 	elapsed := now.Sub(controller.decisionTime)
@@ -223,7 +226,7 @@ func (limit *classLimit) increaseRate(now clock.Instant, elapsed time.Duration, 
 	}
 }
 
-// followSibling precedes addSample while a sibling limits main video on the same link. Both see the same queue, so the rate that
+// followSibling applies while a sibling limits main video on the same link. Both see the same queue, so the rate that
 // resumeMainLimit applies rises and falls with the sibling's.
 func (controller *congestionController) followSibling(now clock.Instant, queueDelay time.Duration) {
 	limit, policy := &controller.limits[mainClass], classPolicies[mainClass]

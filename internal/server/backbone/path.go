@@ -100,10 +100,7 @@ func (links *Links) measurePath(now clock.Instant, peer *Peer, message heartbeat
 	links.compareLoss(now, peer, sample)
 	controller := &links.controllers[peer.ID.Region]
 	wasLimiting := controller.isLimiting(unshownClass)
-	if links.isSiblingShedding(now, peer.ID.Region) {
-		controller.followSibling(now, sample.queueDelay)
-	}
-	controller.addSample(now, sample, peer.Clock.GetMinRoundTrip())
+	controller.addSample(now, sample, peer.Clock.GetMinRoundTrip(), links.isSiblingShedding(now, peer.ID.Region))
 	peer.path.overflow.AddSample(sample.duration, sample.sentCount, sample.lostCount)
 	controller.checkOverflow(now, &peer.path.overflow)
 	links.narrowRegions.setRegion(peer.ID.Region, controller.isLimiting(mainClass))

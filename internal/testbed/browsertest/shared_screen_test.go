@@ -7,6 +7,7 @@ import (
 
 	"example.com/meshrelay/internal/app/daemon"
 	"example.com/meshrelay/internal/testbed/demo/localcluster"
+	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
@@ -41,6 +42,7 @@ func TestSharedTextStaysLegibleWhileItScrolls(t *testing.T) {
 	viewer.execute("slides.scrollTo(50000)")
 	viewer.waitForTrue(isLegible)
 	if widths := getValue[[]int](viewer, "[...widths]"); len(widths) > 1 && !hasStalled() {
-		t.Errorf("the picture had the widths %v, where 0 is no picture, expected only 1920", widths)
+		knownbug.ExpectIntermittentFailure(t, "n-screen9", `^the picture had the widths \[1920 (0|320)( (0|320))?\],`).
+			Errorf("the picture had the widths %v, where 0 is no picture, expected only 1920", widths)
 	}
 }

@@ -1,0 +1,41 @@
+package systemtest_test
+
+import (
+	"net/http"
+	"os"
+	"testing"
+	"time"
+
+	"example.com/meshrelay/internal/protocol/control"
+	"example.com/meshrelay/internal/testbed/knownbug"
+	"example.com/meshrelay/internal/testbed/testutil"
+)
+
+func TestExportIsNotCompleteWithoutTheTurnOfARegionThatStartedEmpty(t *testing.T) {
+	t.Parallel()
+	const readyText = "recording reconciled with all siblings"
+	meeting, cluster := writeLoopbackRegions(t, []string{"lab", "far"}, 2, requireProducer)
+	servers := meeting.startNamedServers(t, readyText, "lab-1", "lab-2", "far-1", "far-2")
+	producer := waitForMeeting(t, meeting, cluster, 0)
+	cluster.Agent.Region = "far"
+	farProducer := producer
+	farProducer.ServerURL = cluster.Deployment.Regions[1].Servers[0].URL
+	submitActions(t, farProducer, control.Action{Kind: control.GoLive})
+
+	killProcesses(t, servers[:2]...)
+	recordClips(t, meeting, cluster, farProducer, time.Second)
+	killProcesses(t, servers[2:]...)
+	for _, name := range []string{"far-1", "far-2"} {
+		if len(readStoredChunks(t, "q1", meeting.getDataDirectory(name))) == 0 {
+			t.Fatalf("%s has no chunk, expected the speaker's turn", name)
+		}
+		testutil.CheckNoError(t, os.RemoveAll(meeting.getDataDirectory(name)))
+	}
+	meeting.startNamedServers(t, readyText, "lab-1", "lab-2", "far-1", "far-2")
+	cluster.Agent.Region = "lab"
+	waitForStatus(t, farProducer, "console/session", http.StatusOK)
+	recordClips(t, meeting, cluster, waitForMeeting(t, meeting, cluster, 0), time.Second)
+	submitActions(t, producer, control.Action{Kind: control.EndMeeting})
+	startProcess(t, nil, "recording", "export", issueLink(t, meeting.directory, "operator", "olga"), "--no-mp4", "--out", t.TempDir()).
+		expectExit(knownbug.ExpectFailure(t, "n-restore21", `is 0, expected 3`), 3, "")
+}

@@ -1,0 +1,10 @@
+# n-split1: a few attendees in the fallback region take the floor from the audio of those who stay
+
+**Found by** a tester (a model) of live delivery.
+
+**Symptom.** 69 WHEP viewers and 6 agents played in one region. While the agents used the fallback region, they got main video, and the viewers lost 7% to 11% of their audio, at an egress of 9 of 16 Mbit/s.
+With 45 viewers none was lost during the split. Two runs for each build, on a loaded machine, do not show whether the division of the unspent floor adds to that.
+
+**Cause,** from reading. `computeGuestFloorShare` gives any guests at least 30% of the floor, whatever audio the home servers carry.
+
+**Open.** No fix was tried, and no test is marked.

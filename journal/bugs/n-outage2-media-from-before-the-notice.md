@@ -23,3 +23,5 @@ A server that leaves the set stays rejected for the manifests that began before.
 **Cost.** With a fallback region, or a sibling that is down, each mute, move backstage, removal or end costs three small packets per attendee on UDP instead of one.
 
 **What remains.** An attendee that gets nothing from its server for those 0.2 s, or whose cell cannot pay for a packet, learns from the next `Status`.
+`TestNeighborsPassOnNoMutedAudioAfterTheLossOfAllNotices` is marked: a loss of 250 ms lets 15 frames through. Three other times of the mute gave 1, 21 and 24.
+The last two also had `cross_region_peer`, since blocked attendees moved, and one of them the `egress_cap` of [X4](x4-home-servers-unreachable.md#what-remains).

@@ -18,8 +18,14 @@ const (
 	standbyWeight   = 0.04
 )
 
+// getViewerWeight counts all refused viewers as one, so that a server gets the income for its next viewer and a crowd of them
+// takes little from those who play. Every cell of the server has refused them, so only the first counts them.
 func (viewers *viewerSet) getViewerWeight() float64 {
-	return serverFedWeight * float64(len(viewers.viewerList))
+	viewerCount := len(viewers.viewerList)
+	if viewers.now < viewers.retryEnd && viewers.config.Shard == 0 {
+		viewerCount++
+	}
+	return serverFedWeight * float64(viewerCount)
 }
 
 // getWeight returns egress.CellUsage.Weight.

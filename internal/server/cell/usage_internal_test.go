@@ -9,6 +9,7 @@ import (
 
 func TestSmallGroupClaimsACopyBesideItsServerFedMember(t *testing.T) {
 	cell := Cell{cellState: &cellState{}, assigner: &assigner{}, viewerSet: &viewerSet{}}
+	cell.viewerSet.cellState = cell.cellState
 	cell.assigner.table = &assignment.Table{Groups: make([]assignment.Placement, 2)}
 	for _, isServerFed := range []bool{true, false, false} {
 		attendee := &client{}

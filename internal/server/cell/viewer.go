@@ -118,6 +118,8 @@ type viewerSet struct {
 	levelCounts       [stripe.LevelCount]int
 	nextAdvance       clock.Instant
 	earlyRetryLimiter ratelimit.Limiter
+	// retryEnd is the time by which the last viewer that the budget has refused offers again.
+	retryEnd clock.Instant
 }
 
 func (viewers *viewerSet) getViewerDeadline() clock.Instant {
@@ -171,6 +173,7 @@ func (viewers *viewerSet) hasRoomForViewer() bool {
 func (viewers *viewerSet) refuseViewer(site *SiteStatistics) *ViewerRefusal {
 	viewers.counters.Refusals++
 	site.Refusals++
+	viewers.retryEnd = viewers.now.Add(2 * viewerRetryHint)
 	return viewers.newRetryRefusal("the server's egress budget has no room for another viewer without the agent")
 }
 

@@ -30,6 +30,9 @@ less what the partner is using. It never loses what it has spent, so no server g
 Six of the 19 were traced, and the others assigned by their events. After the fix, 18 were run and have no such window; 2000013 has its own test. Seed 2000272 exceeds the whole meeting's cap, before and after. Of 24 runs of seven of those workloads on other seeds,
 one exceeded a window, by the next kind. Two stalls grew: 3100137 from 3 to 10 s beyond the first 10, and 3100046 from 12 to 14.
 
+Campaign seed 9500502 fails with the division and passes without it, though it then needs over 10 s to return to full quality. Its cells have at most 3 attendees, and it lacks video while they return from the
+fallback region. The split began 9 s before the measured time, and both versions send about the same from then on. It was not traced further.
+
 **Not kept.** During a split each side also cedes what the other really uses, so together they often mint only 50% to 90%. Ceding only the share gave about 1 point more audio on 8 workloads, and kept the cap in them.
 But a home region that does not hear its guests mints everything, and only that rule then holds the guests back.
 

@@ -25,3 +25,6 @@ One history still gives a false 0: the first connection lasts under two round tr
 
 **Open.** A speaker who never connects, or anybody who connects without media and leaves on air, gives the servers the same packets as one who then publishes offline. A 0 for the first is a false 0 for the second, as in
 [n-offline1](n-offline1-return-without-a-connection.md), so the status stays 3. `TestExportIsCompleteAfterASpeakerWithoutMediaHasLeftOnAir` is marked.
+
+**Rerun.** The load script's exports, backups and restores exit with 0. Three of four runs passed. The fourth lacked one confirmed caption, and its data was not kept. With seven times as many commands, eight posts were omitted, each after a mute or a move
+backstage that its server did not have yet. The manual states that omission, and the script does not excuse it.

@@ -12,5 +12,7 @@ An RTMP encoder was paused from before Go live until after the end. Each export 
 **Cost.** Such an export exits with 3 until the encoder catches up or its connection ends. The reports have one more kind of mark, which earlier notes do not contain.
 
 **What remains.** An RTMP or SRT encoder counts as connected from its first converted frame, which SRT's latency or a queue can delay by seconds.
+A turn that ends before that gives status 0. No fix was tried: a connected source also takes the speaker ID from other programs, which a stream that is then refused must not do.
 
 **Tests.** `TestExportWaitsForAnEncoderWhoseWholeTurnIsLate`, and for the other direction `TestExportIsCompleteOnceAnEncoderThatSentNothingOnAirHasGone`.
+Marked: `TestExportWaitsForAnEncoderWhoseFirstFrameIsNotConvertedYet`.

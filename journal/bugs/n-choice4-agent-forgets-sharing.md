@@ -16,4 +16,4 @@ Discarding it there lost an "off" to the untouched default, so a handoff now pas
 **Test.** `TestSharingChoiceOutlastsARestartOfTheAgent`.
 
 **Two browsers,** from a tester's reading: after the agent's restart, the first page to connect set the choice, also if another browser had a later "off". A page now stores the time of its choice,
-and of the stored ones the latest counts. The agent still learns a choice only when a page of that browser connects. `TestRestartedAgentTakesTheLatestSharingChoiceOfAllBrowsers`.
+and of the stored ones the latest counts. The agent still learns a choice only when a page of that browser connects. `TestRestartedAgentTakesTheLatestSharingChoiceOfAllBrowsers`, which is marked for that.

@@ -21,4 +21,4 @@ This costs one more report file for each run of such a server, with one more hea
 
 **A second too much.** A restarted server has seen no frame of the second in which the outage began, so one played frame of reduced video counted as all of it.
 The seconds at both ends of an outage now count by the attendee's frame rate in its last whole second. If its report begins with such a second, or it changed its layer in it, no rate is known and the old count stands.
-`TestSecondOfReducedVideoBeforeAnOutageCountsByItsFrames`.
+`TestSecondOfReducedVideoBeforeAnOutageCountsByItsFrames`. `TestSecondOfReducedVideoThatBeginsAReportCountsByItsFrames` is marked.

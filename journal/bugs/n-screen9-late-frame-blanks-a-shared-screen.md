@@ -12,3 +12,5 @@ and the frames and keep-alives after it were undecodable. The gateway delays a k
 would undo the pacing of e13-shared-spreadsheet.md.
 
 **Test.** That assertion of `TestSharedTextStaysLegibleWhileItScrolls` is marked as intermittent.
+
+The test's mark applies only if the attendee's main video had a skip, and the picture was degraded for under 10 s.

@@ -7,6 +7,7 @@ import (
 
 	"example.com/meshrelay/internal/app/daemon"
 	"example.com/meshrelay/internal/testbed/demo/localcluster"
+	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
@@ -36,12 +37,16 @@ func TestRestartedAgentTakesTheLatestSharingChoiceOfAllBrowsers(t *testing.T) {
 		viewer.selectSharing(choice[1])
 		viewer.closePage()
 	}
+	bug := knownbug.ExpectFailure(t, "n-choice4", `^the upload limit is 2000000 until the other browser connects,`)
 	for _, links := range [][]string{{earlierLink, laterLink}, {laterLink, earlierLink}} {
 		restartAgent()
 		for _, next := range links {
 			viewer := browser.openPage(next)
 			viewer.waitForText("#source", "Receiving")
 			viewer.closePage()
+			if limit := agent.GetState().UploadLimit; next == earlierLink && links[0] == earlierLink && limit >= 0 {
+				bug.Errorf("the upload limit is %v until the other browser connects, expected off", limit)
+			}
 		}
 		if limit := agent.GetState().UploadLimit; limit >= 0 {
 			t.Errorf("the upload limit is %v after the pages %.22q, expected off", limit, links)

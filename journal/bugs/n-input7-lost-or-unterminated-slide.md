@@ -104,6 +104,9 @@ ffmpeg sends no report in a pause, so this has only deterministic tests.
 
 **Tests.** `TestSlideWhoseLostSuccessorASenderReportCountsIsNotRepeatedAsCurrent` and `TestSlideIsRepeatedAsCurrentIfASenderReportOvertakesItOrCountsNoFurtherPacket`.
 
+**Regression,** found by a tester (a model). A slide that overtook the report before it counted as replaced, in 3 of 12 turns. The last packet must now precede the first report by 200 ms.
+`TestSlideThatOvertakesTheSenderReportBeforeItIsRepeatedAsCurrent`.
+
 ## No fix: a paused video without audio
 
 Encoder A has no audio, and keeps its slide. Encoder B has stalled, and has changed its slide backstage. Neither sends a packet, so B's slide must stay off air, and A's does too until its next picture.

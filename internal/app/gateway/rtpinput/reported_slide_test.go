@@ -58,3 +58,16 @@ func TestSlideWithoutAudioIsRepeatedOnRequest(t *testing.T) {
 		bug.Error("no frame follows the request, expected a repetition of the slide")
 	}
 }
+
+func TestSlideThatOvertakesTheSenderReportBeforeItIsRepeatedAsCurrent(t *testing.T) {
+	show := newSlideShow(t)
+	show.showSlide(10_000, audioInterval)
+	show.sendVideoReport(0)
+	show.waitWithRequests(time.Second)
+	show.sendVideoReport(10)
+	endTime := show.now
+	show.waitWithRequests(5 * time.Second)
+	if !slices.ContainsFunc(show.frames[media.MainVideo], func(frame publishedFrame) bool { return frame.IsKey && frame.GetSourceTime() > endTime }) {
+		t.Error("no key frame is dated after the last sender report, expected a repetition of the current slide")
+	}
+}

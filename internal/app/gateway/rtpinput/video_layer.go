@@ -149,10 +149,10 @@ func (receiver *Receiver) probeTail(now clock.Instant, layer *videoLayer) {
 }
 
 // checkPacketCount detects that layer has sent packets between two sender reports, and that none has arrived. If the report has
-// only overtaken them, their picture follows.
+// only overtaken them, their picture follows. Packets within backlogTimeout before the earlier report can have overtaken that.
 func (receiver *Receiver) checkPacketCount(now clock.Instant, layer *videoLayer, packetCount uint32) {
 	for _, output := range [...]*videoOutput{&receiver.main, &receiver.thumbnail} {
-		if output.source == layer && layer.progressTime < layer.reportTime && packetCount != layer.reportedPacketCount {
+		if output.source == layer && layer.progressTime.Add(backlogTimeout) < layer.reportTime && packetCount != layer.reportedPacketCount {
 			output.group.noteMissingPicture(layer.reportTime)
 		}
 	}

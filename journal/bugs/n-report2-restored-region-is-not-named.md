@@ -9,6 +9,7 @@
 **Fix.** A part stands for its region only if its server sampled the live meeting.
 
 A tester (a model) of that fix restored a backup from during the meeting, and emptied the disks in it. The report now also names each interval of 5 s or more that only other regions sampled.
+Another found that this blamed a region that had seen the end for a server that had not, and missed the time after the last known audience. Both are fixed, with a test each.
 
 **Tests.** `TestRegionWhoseServersNeverSampledTheLiveMeetingIsMissing` and `TestRegionThatLacksAPartOfTheLiveTimeIsNamed`.
 

@@ -41,3 +41,24 @@ func TestRegionThatLacksAPartOfTheLiveTimeIsNamed(t *testing.T) {
 		}
 	}
 }
+
+func TestRegionThatSawTheEndIsNotNamedForAServerThatMissedIt(t *testing.T) {
+	europe, america := newRun("europe-1", startSecond), newRun("america-1", startSecond)
+	america.Recorder = statistics.NewRecorder(period, nil, "america", "america-1")
+	europe.addSeconds(20)
+	europe.AddSample(statistics.Sample{})
+	america.addSeconds(40, cell.Attendee{Subject: "ann"})
+	if warnings := buildReport(europe, america).Warnings; len(warnings) > 0 {
+		t.Errorf("warnings are %q, expected none", warnings)
+	}
+}
+
+func TestRegionThatLostTheRestOfTheOnlyAudienceIsNamed(t *testing.T) {
+	europe, america := newRun("europe-1", startSecond), newRun("america-1", startSecond)
+	america.Recorder = statistics.NewRecorder(period, nil, "america", "america-1")
+	europe.addSeconds(40)
+	america.addSeconds(22, cell.Attendee{Subject: "ann"})
+	if warnings := buildReport(europe, america).Warnings; len(warnings) != 1 || !strings.Contains(warnings[0], "america has figures for 18 s") {
+		t.Errorf("warnings are %q, expected one that names 18 s of america", warnings)
+	}
+}

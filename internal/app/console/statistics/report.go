@@ -123,8 +123,7 @@ func BuildReport(period Period, parts []*Part, capShare float64) *Report {
 	for _, part := range parts {
 		report.AddActions(part.Actions)
 	}
-	hostedAudiences := groupByServingRegion(parts)
-	report.Warnings = append(report.Warnings, listUnsampledTimes(parts, hostedAudiences)...)
+	allParts, hostedAudiences := slices.Clone(parts), groupByServingRegion(parts)
 	parts = selectPartsWithSamples(parts)
 	everyone, audiences, partsByRegion := audience{}, map[string]audience{}, map[string][]*Part{}
 	for _, part := range parts {
@@ -142,6 +141,7 @@ func BuildReport(period Period, parts []*Part, capShare float64) *Report {
 	if len(parts) > 0 {
 		report.Start, report.End = time.Unix(total.firstSecond, 0).UTC(), time.Unix(total.lastSecond+1, 0).UTC()
 	}
+	report.Warnings = append(report.Warnings, listUnsampledTimes(allParts, hostedAudiences, report.End.Unix())...)
 	for _, region := range slices.Sorted(maps.Keys(partsByRegion)) {
 		report.Warnings = append(report.Warnings, listOutages(region, parts, hostedAudiences, report.End.Unix())...)
 		report.addRegion(parts, region, partsByRegion[region], audiences[region])

@@ -70,5 +70,5 @@ func TestOfficeMemberLeavesADeadPrimaryForABackupThatAnswers(t *testing.T) {
 func TestExportHasTheFramesBeforeAnEndWhoseRegionLosesPower(t *testing.T) {
 	t.Parallel()
 	checkSeedsPass(knownbug.ExpectFailure(t, "n-campaign13",
-		`problems\n  on_air_not_exported: count is \d{3}; at 2[89]\.\d+ s [^\n]*\(marked: false, [^\n]*cannot be dated closely enough[^\n]*\nexpected none$`), 9600169)
+		`problems\n  on_air_not_exported: count is 1\d\d; at 2[89]\.\d+ s [^\n]*\(marked: false, [^\n]*cannot be dated closely enough[^\n]*\nexpected none$`), 9600169)
 }

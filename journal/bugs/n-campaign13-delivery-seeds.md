@@ -37,3 +37,11 @@ Of 450 new seeds from 9600000, three failed on a67297a1.
 - In 9600354 and 9600363 an attendee on TCP is still in the fallback region after the recovery time, and a stall of that path costs it 5% to 8% of its audio. Both pass on b3f5b84e, where their timing differs.
 - In 9600169 the export withholds 4.6 s before an end that it cannot date, since the region that took the end lost power 2.7 s later. It fails on b3f5b84e too, and was not traced further.
   `TestExportHasTheFramesBeforeAnEndWhoseRegionLosesPower` is marked.
+
+Three seeds from 9800000 fail on b3f5b84e and on a97cb558 alike. None is traced.
+
+| Seed | Faults | Problem | Marked test |
+| --- | --- | --- | --- |
+| 9800598 | A speaker's old disk and a step of its clock | The programme has 22 audio frames from an offline and an online epoch (J-13). | `TestProgrammeHasEachFrameOnceAfterASpeakersDiskIsRestored` |
+| 9800687 | The removal of the active speaker | No owed main video plays. The removed speaker's turn covers nearly all of the measured time, so the checker may be wrong. | `TestMainVideoReturnsAfterTheRemovalOfASpeaker` |
+| 9801271 | Restores, old disks and a partition | The export withholds on-air media beside commands that it cannot date, and says so. | None of its own |

@@ -45,3 +45,7 @@ Three seeds from 9800000 fail on b3f5b84e and on a97cb558 alike. None is traced.
 | 9800598 | A speaker's old disk and a step of its clock | The programme has 22 audio frames from an offline and an online epoch (J-13). | `TestProgrammeHasEachFrameOnceAfterASpeakersDiskIsRestored` |
 | 9800687 | The removal of the active speaker | No owed main video plays. The removed speaker's turn covers nearly all of the measured time, so the checker may be wrong. | `TestMainVideoReturnsAfterTheRemovalOfASpeaker` |
 | 9801271 | Restores, old disks and a partition | The export withholds on-air media beside commands that it cannot date, and says so. | None of its own |
+
+Of those 2,000 seeds, 11 fail on a97cb558, and none by an export's or a backup's status. The other eight were not run on b3f5b84e or traced: 9800165 (`rescue_priority`), 9801428 (a key frame that the programme lacks),
+and six in which an attendee on TCP or a mobile link stays short of audio or picture.
+Of the 235 workloads that the 300 seeds from 3100000 give with up to 2,000 attendees, 55 have `audio_stall`, 18 `cross_region_peer`, 4 `egress_cap` over the whole meeting, and 1 `backbone_duplicate`.

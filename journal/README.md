@@ -107,6 +107,7 @@ Each file of `decisions/` gives one problem, the options that were tried with th
 - [A region of pages on real machines](measurements/pages-on-machines.md)
 - [Where the time goes in the full meeting](measurements/where-the-time-goes.md)
 - [New seeds on 11178573, and what the fixes cost](measurements/simulations-11178573.md)
+- [New seeds on a97cb558](measurements/simulations-a97cb558.md)
 - [Processor and memory cost, up to release 1afd69d](measurements/processor-cost.md)
 - [Speed of refill and export, up to release 1afd69d](measurements/recording.md)
 - [Runs on real sockets, up to release 1afd69d](measurements/sockets.md)

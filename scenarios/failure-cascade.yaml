@@ -1,4 +1,4 @@
-# The busiest uplinks choke, and then the next busiest. Run it with and without mesh.disabled_defence=cascade.
+# The busiest uplinks choke, and then the next busiest. Run it with and without --disable-defence cascade.
 extends: failure-storm.yaml
 name: failure-cascade
 seed: 22

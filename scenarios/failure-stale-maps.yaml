@@ -1,4 +1,4 @@
-# Relays keep leaving without a goodbye. Run it with and without mesh.disabled_defence=stale-maps.
+# Relays keep leaving without a goodbye. Run it with and without --disable-defence stale-maps.
 extends: failure-storm.yaml
 name: failure-stale-maps
 seed: 23

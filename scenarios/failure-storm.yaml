@@ -1,4 +1,4 @@
-# The busiest relays of one region vanish at once. Run it with and without mesh.disabled_defence=storm.
+# The busiest relays of one region vanish at once. Run it with and without --disable-defence storm.
 extends: home-day.yaml
 name: failure-storm
 seed: 21

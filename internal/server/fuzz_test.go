@@ -53,7 +53,7 @@ func corruptMessages(random *rand.Rand, corruptionPeriod int, seen *[][]byte, pl
 // to their cells and their peers. No node may crash, stall or play a wrong frame.
 func FuzzAttendeeMessages(f *testing.F) {
 	f.Add(uint64(1), uint8(2), wire.Join{ID: 9}.AppendTo(wire.Goodbye{}.AppendTo(nil)))
-	f.Add(uint64(2), uint8(20), wire.Report{}.AppendTo(wire.Join{ID: 9, Suppliers: [16]wire.PeerID{wire.ServerSupplier, wire.SwarmSupplier}}.AppendTo(nil)))
+	f.Add(uint64(2), uint8(20), wire.Report{}.AppendTo(wire.Join{ID: 9, Suppliers: [16]wire.PeerID{wire.ServerSupplier, wire.ServerSupplier + 1}}.AppendTo(nil)))
 	f.Add(uint64(3), uint8(5), wire.Fault{Supplier: wire.ServerSupplier, Stripes: 0xffff}.AppendTo(wire.Demand{Stripes: 0xffff}.AppendTo(nil)))
 	f.Add(uint64(4), uint8(9), wire.Nack{Count: 255}.AppendTo(wire.ManifestRequest{End: 1 << 62}.AppendTo(nil)))
 	f.Fuzz(func(t *testing.T, seed uint64, corruptionPeriod uint8, insertedMessages []byte) {

@@ -32,6 +32,9 @@ Audio arrives, and main video does not: nearly everyone falls back to the thumbn
 `bench run` of `all-hands` on one 32-vCPU machine that was busy with other work was invalid, with a lag
 of 87 ms at p99. It had no violation, 89% of its audio and 2.9% of its main video on time.
 
+The product no longer has this scheduler. As the setting `mesh.scheduler=per-chunk` it had branches in 19 files that no test or scenario ran.
+7d8a397 keeps it as the only scheduler, and 1b181d26 as the setting. Removing it changed no simulated figure.
+
 ## Against pull-ahead
 
 On `all-hands`, pull-ahead spends a quarter of the baseline's egress and has over 99.9% of main video on

@@ -2,7 +2,7 @@
 
 ## Problem
 
-A defence that is never switched off may be doing nothing. `mesh.disabled_defence` switches one off, and
+A defence that is never switched off may be doing nothing. `bench simulate --disable-defence` switches one off, and
 `scenarios/failure-*.yaml` provoke its failure. The figures and plots are in [earlier-simulations.md](../measurements/earlier-simulations.md#the-three-failures).
 
 ## What the runs showed

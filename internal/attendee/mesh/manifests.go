@@ -24,10 +24,8 @@ type manifestRepairer struct {
 
 	// transitTime is the recent peak of audio's age at the server.
 	transitTime time.Duration
-	// The manifests up to rescuedEnd have been requested from the server, and those up to pulledEnd from a
-	// neighbor. They are not requested again before the corresponding retry time.
+	// The manifests up to rescuedEnd have been requested from the server, and are not requested again before rescueRetryTime.
 	rescuedEnd, rescueRetryTime clock.Instant
-	pulledEnd, pullRetryTime    clock.Instant
 	// handoverEnd is the End of the newest manifest at the last change of server, or the Start of repairHandover's last request.
 	handoverEnd clock.Instant
 }
@@ -39,24 +37,7 @@ func (manifests *manifestRepairer) noteTransit(age time.Duration) {
 // resetRequests forgets the requests of the previous timeline.
 func (manifests *manifestRepairer) resetRequests() {
 	manifests.transitTime, manifests.handoverEnd = defaultTransitTime, 0
-	manifests.rescuedEnd, manifests.rescueRetryTime, manifests.pulledEnd, manifests.pullRetryTime = 0, 0, 0, 0
-}
-
-// pullManifests requests, under the per-chunk scheduler, the manifests that the map of from adds.
-func (manifests *manifestRepairer) pullManifests(from *Supplier) {
-	coverage, offeredEnd := &manifests.store.Coverage, min(from.availability.ManifestEnd, manifests.regionNow)
-	if start := max(coverage.NewestEnd, manifests.pulledEnd); offeredEnd > start {
-		manifests.pulledEnd = offeredEnd
-		peerlink.Send(manifests.sender, &from.Link, wire.ManifestRequest{Start: start, End: offeredEnd})
-	}
-	for _, gap := range coverage.Gaps {
-		if gap.End <= offeredEnd && manifests.now >= manifests.pullRetryTime {
-			peerlink.Send(manifests.sender, &from.Link, wire.ManifestRequest{Start: gap.Start, End: gap.End})
-		}
-	}
-	if manifests.now >= manifests.pullRetryTime && len(coverage.Gaps) > 0 {
-		manifests.pullRetryTime = manifests.now.Add(from.Link.Session.GetHandshakeRoundTrip())
-	}
+	manifests.rescuedEnd, manifests.rescueRetryTime = 0, 0
 }
 
 // repairManifests asks the server for the overdue intervals that no manifest covers.
@@ -73,7 +54,7 @@ func (manifests *manifestRepairer) repairManifests() {
 		return // The attendees next to the cause ask for the whole site.
 	case isOnLAN && manifests.regionNow.Sub(base.supplier.lastLoss) > manifests.playoutDelay:
 		wait = max(wait, base.lag+requestSlack) // Its supplier lacks the manifest too, and asks earlier.
-	case base.planned != wire.SwarmSupplier:
+	default:
 		wait = max(min(wait, base.lag+manifestRescueDelay-leadTime/2), base.lag+requestSlack)
 	}
 	if manifests.downlink.limit > 0 || manifests.downlink.IsSuspected(manifests.now) {

@@ -57,9 +57,7 @@ func (mesh *Mesh) GetHopCount(stripes stripe.Mask) int {
 // GetSuppliers returns the planned supplier of each stripe that is working, for a Join.
 func (mesh *Mesh) GetSuppliers() (suppliers [stripe.MaxCount]wire.PeerID) {
 	for index := range mesh.table.states {
-		if state := &mesh.table.states[index]; state.planned != wire.SwarmSupplier {
-			suppliers[index] = state.planned
-		}
+		suppliers[index] = mesh.table.states[index].planned
 	}
 	return suppliers
 }

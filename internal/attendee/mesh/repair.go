@@ -89,9 +89,6 @@ func (chunks *chunkRepairer) addMissingChunk(key media.ChunkKey, entry *store.En
 // getPullTime returns the local time from which other neighbors are asked for entry.
 func (chunks *chunkRepairer) getPullTime(entry *store.Entry) clock.Instant {
 	state := &chunks.table.states[(entry.Stripes & chunks.table.tracked).GetFirst()]
-	if state.planned == wire.SwarmSupplier {
-		return 0
-	}
 	return chunks.region.ToLocalTime(entry.AnnounceTime).Add(state.lag + pullDelay)
 }
 
@@ -111,7 +108,7 @@ func (chunks *chunkRepairer) getRescueTime(entry *store.Entry) clock.Instant {
 func (chunks *chunkRepairer) noteLateChunk(entry *store.Entry) {
 	// A planned stripe that the server refuses to repair lacks budget, which the tracker answers.
 	index := entry.Stripes.GetFirst()
-	isRefused := chunks.now.Sub(chunks.suppliers.retryTimes[chunks.store.Layout.GetClass(index)]) < time.Second && chunks.table.states[index].planned != wire.SwarmSupplier &&
+	isRefused := chunks.now.Sub(chunks.suppliers.retryTimes[chunks.store.Layout.GetClass(index)]) < time.Second &&
 		!chunks.table.isRepairedOnLAN(&chunks.table.states[index])
 	if entry.AnnounceTime.Sub(entry.CaptureTime) < sourceLateAge && !isRefused && !chunks.table.states[index].isWaitingForSource {
 		chunks.counters.LateChunks++

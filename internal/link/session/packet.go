@@ -7,7 +7,7 @@ import (
 )
 
 // ProtocolVersion covers this package's packets and every message that a session carries.
-const ProtocolVersion = 10
+const ProtocolVersion = 11
 
 const (
 	// OverheadBytes is what a transport packet adds to its plaintext.

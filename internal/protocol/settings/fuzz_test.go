@@ -7,7 +7,7 @@ import (
 )
 
 func FuzzAcceptedAssignmentsAreIdempotent(f *testing.F) {
-	for _, assignment := range []string{"playout.delay=300ms", "Backbone.Parity=false", "egress.cap=.nan", "mesh.scheduler=per-chunk", "mesh.main_stripes=&a [*a]"} {
+	for _, assignment := range []string{"playout.delay=300ms", "Backbone.Parity=false", "egress.cap=.nan", "mesh.max_fan_out=12", "mesh.main_stripes=&a [*a]"} {
 		f.Add(assignment)
 	}
 	f.Fuzz(func(t *testing.T, assignment string) {

@@ -8,14 +8,6 @@ import (
 	"example.com/meshrelay/internal/protocol/media/stripe"
 )
 
-// The values of Mesh.Scheduler.
-const (
-	// PullAheadScheduler requests the future chunks of a stripe from one supplier.
-	PullAheadScheduler = "pull-ahead"
-	// PerChunkScheduler requests every chunk separately from a neighbor whose map lists it.
-	PerChunkScheduler = "per-chunk"
-)
-
 // The values of Mesh.SecondAudio.
 const (
 	// SecondAudioAlways gives every attendee two suppliers of manifests.
@@ -28,8 +20,6 @@ const (
 
 // The values of Mesh.DisabledDefence.
 const (
-	// NoDefence leaves every defence on.
-	NoDefence = "none"
 	// StormDefence is the lease that feeds a subtree, the earlier rescue of relays, and their notice to wait.
 	StormDefence = "storm"
 	// CascadeDefence is the uplink's congestion control, and the replacement of suppliers that deliver late.
@@ -47,10 +37,6 @@ const (
 
 // Mesh configures how attendees exchange chunks.
 type Mesh struct {
-	// Scheduler selects how attendees request chunks. PerChunkScheduler needs no uplink estimate and no
-	// trees, but spends the whole cap and still loses most main video, so it is only for comparisons
-	// (journal/decisions/pull-ahead.md).
-	Scheduler string `yaml:"scheduler"`
 	// MainStripeCount and ThumbnailStripeCount are the numbers of stripes of the two classes of video. With a
 	// MainStripeCount of 0, Settings.GetMainStripeCount follows Speaker.Bitrate.
 	MainStripeCount      int `yaml:"main_stripes"`
@@ -67,9 +53,9 @@ type Mesh struct {
 	RescueMargin time.Duration `yaml:"rescue_margin"`
 	// MaxFanOut bounds the neighbors that one attendee supplies with one stripe.
 	MaxFanOut int `yaml:"max_fan_out"`
-	// DisabledDefence switches one defence off. That gains nothing; it is for the testbed, to show the
-	// failure that the defence contains (journal/decisions/defences.md).
-	DisabledDefence string `yaml:"disabled_defence"`
+	// DisabledDefence switches one defence off, and is empty otherwise. That gains nothing, so it has no key and no deployment
+	// can set it. The simulator does, to show the failure that the defence contains (journal/decisions/defences.md).
+	DisabledDefence string `yaml:"-" json:"-"`
 }
 
 // Egress configures what servers send to attendees.
@@ -81,8 +67,8 @@ type Egress struct {
 
 func getDefaultMesh() Mesh {
 	return Mesh{
-		Scheduler: PullAheadScheduler, ThumbnailStripeCount: 2, SecondAudio: SecondAudioRelays,
-		LagTarget: 110 * time.Millisecond, RescueMargin: 30 * time.Millisecond, MaxFanOut: 24, DisabledDefence: NoDefence,
+		ThumbnailStripeCount: 2, SecondAudio: SecondAudioRelays,
+		LagTarget: 110 * time.Millisecond, RescueMargin: 30 * time.Millisecond, MaxFanOut: 24,
 	}
 }
 
@@ -106,14 +92,12 @@ func getDefaultEgress() Egress { return Egress{Cap: 0.25} }
 func (settings *Settings) checkMesh() []error {
 	mesh := &settings.Mesh
 	return []error{
-		checkChoice("mesh.scheduler", mesh.Scheduler, PullAheadScheduler, PerChunkScheduler),
 		checkRange("mesh.main_stripes", mesh.MainStripeCount, 0, maxMainStripeCount),
 		checkRange("mesh.thumbnail_stripes", mesh.ThumbnailStripeCount, 1, 5),
 		checkChoice("mesh.second_audio", mesh.SecondAudio, SecondAudioAlways, SecondAudioRelays, SecondAudioStandby),
 		checkRange("mesh.lag_target", mesh.LagTarget, 10*time.Millisecond, 400*time.Millisecond),
 		checkRange("mesh.rescue_margin", mesh.RescueMargin, 0, 400*time.Millisecond),
 		checkRange("mesh.max_fan_out", mesh.MaxFanOut, 0, 64),
-		checkChoice("mesh.disabled_defence", mesh.DisabledDefence, NoDefence, StormDefence, CascadeDefence, StaleMapDefence),
 		checkRange("egress.cap", settings.Egress.Cap, 0.01, 100),
 	}
 }

@@ -99,7 +99,7 @@ func TestEveryMessageRoundTrips(t *testing.T) {
 	}
 	checkRoundTrip(t, wire.TimelineType, examples[wire.TimelineType].message)
 	checkRoundTrip(t, wire.ConsumerListType, examples[wire.ConsumerListType].message)
-	checkRoundTrip(t, wire.DirectiveType, wire.Directive{Peer: wire.SwarmSupplier, Stripes: 1})
+	checkRoundTrip(t, wire.DirectiveType, wire.Directive{Peer: wire.ServerSupplier, Stripes: 1})
 }
 
 func TestTruncatedBodiesAreRejected(t *testing.T) {

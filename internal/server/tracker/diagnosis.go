@@ -11,7 +11,7 @@ func (member *Member) GetMaxLevel() stripe.Level { return member.maxLevel }
 
 // ListSuppliers returns the other members from which the member receives.
 func (member *Member) ListSuppliers() []*Member {
-	suppliers := slices.Clone(member.neighbors)
+	var suppliers []*Member
 	for index := range member.nodes {
 		if parent := member.nodes[index].parent; parent != nil && parent.member != nil && !slices.Contains(suppliers, parent.member) {
 			suppliers = append(suppliers, parent.member)

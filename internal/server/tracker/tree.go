@@ -19,7 +19,7 @@ const (
 	// meanWaitBytes is how many bytes per child a chunk waits behind, on average, in a relay's uplink.
 	meanWaitBytes = 600
 	// noAnnouncement differs from every supplier ID that a directive can name.
-	noAnnouncement = wire.SwarmSupplier + 1
+	noAnnouncement = wire.ServerSupplier + 1
 )
 
 // The indices of a tree's node sets.
@@ -70,9 +70,9 @@ type tree struct {
 	class stripe.Level
 	// cost is the wire rate of one copy in bytes per second.
 	cost int
-	// root is the server, and swarm is the parent of the nodes that pull per chunk.
-	root, swarm node
-	sets        nodeSets
+	// root is the server.
+	root node
+	sets nodeSets
 }
 
 // nodeSets is indexed by relaySet and the constants after it.
@@ -84,8 +84,8 @@ func newNode(member *Member, owner *tree) node {
 
 func (owner *tree) initializeStripe(index int, layout stripe.Layout, speaker settings.Speaker) {
 	owner.index, owner.class, owner.cost = index, layout.GetClass(index), getInitialCost(index, layout, speaker)
-	owner.root, owner.swarm = newNode(nil, owner), newNode(nil, owner)
-	owner.root.lag, owner.swarm.lag = 0, 0
+	owner.root = newNode(nil, owner)
+	owner.root.lag = 0
 }
 
 func (own *node) getSupplierID() wire.PeerID {
@@ -94,8 +94,6 @@ func (own *node) getSupplierID() wire.PeerID {
 		return wire.NoSupplier
 	case &own.tree.root:
 		return wire.ServerSupplier
-	case &own.tree.swarm:
-		return wire.SwarmSupplier
 	default:
 		return own.parent.member.id
 	}

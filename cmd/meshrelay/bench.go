@@ -61,6 +61,15 @@ func (flags *benchFlags) loadRun() (*plan.Plan, settings.Settings, error) {
 	return plan.New(source), relaySettings, nil
 }
 
+// loadSocketRun is loadRun for real sockets. It refuses what only the simulator models.
+func (flags *benchFlags) loadSocketRun() (*plan.Plan, settings.Settings, error) {
+	run, relaySettings, err := flags.loadRun()
+	if err == nil && len(run.Scenario.ProcessStalls) > 0 {
+		err = fmt.Errorf("%s has process_stalls, which a run on sockets cannot apply; use bench simulate or remove the key", flags.Scenario)
+	}
+	return run, relaySettings, err
+}
+
 func setSpeakerBitrate(relaySettings *settings.Settings, mainBitrate scenario.Rate) {
 	relaySettings.Speaker.Bitrate = min(max(int(mainBitrate), settings.DefaultBitrate), relaySettings.Speaker.MaxBitrate)
 }

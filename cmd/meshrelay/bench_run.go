@@ -18,7 +18,7 @@ type benchRunCommand struct {
 
 // Run starts the workers, merges their parts and writes the report.
 func (command *benchRunCommand) Run(ctx context.Context) error {
-	if _, _, err := command.loadRun(); err != nil {
+	if _, _, err := command.loadSocketRun(); err != nil {
 		return err
 	}
 	executable, err := os.Executable()

@@ -24,7 +24,7 @@ type benchWorkerCommand struct {
 
 // Run runs the worker and writes its part.
 func (command *benchWorkerCommand) Run(ctx context.Context, logger *slog.Logger) error {
-	run, relaySettings, err := command.loadRun()
+	run, relaySettings, err := command.loadSocketRun()
 	if err != nil {
 		return err
 	}

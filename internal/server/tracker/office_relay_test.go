@@ -69,3 +69,23 @@ func TestOnlyOfficeRelayKeepsItsPagesWhenItsVideoStarves(t *testing.T) {
 		}
 	}
 }
+
+func TestOneAgentDoesNotTakeOverFromAStarvingOfficeRelay(t *testing.T) {
+	meeting, relay, pages := newRelayedOffice(t)
+	meeting.hasPages = false
+	meeting.addPeer(wire.Symmetric, "office", 20e6)
+	meeting.runTicks(10)
+	const thumbnailIndex = stripe.Fallback + 1
+	for _, page := range pages {
+		meeting.tracker.HandleFault(meeting.now, page.member, wire.Fault{Supplier: relay.id, Stripes: stripe.GetMask(thumbnailIndex), Reason: wire.StarvedFault})
+	}
+	meeting.runTicks(10)
+	for _, page := range pages {
+		if supplier := page.suppliers[stripe.Base]; supplier == wire.ServerSupplier {
+			t.Fatalf("page %x takes its audio from the server, expected a supplier in its office", page.id)
+		}
+	}
+	if weight := relay.member.GetWeight(stripe.Base); weight <= len(pages) {
+		t.Errorf("the relay's subtree has %d members, expected itself and at least the %d pages", weight, len(pages))
+	}
+}

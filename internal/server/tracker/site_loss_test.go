@@ -1,9 +1,11 @@
 package tracker_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"example.com/meshrelay/internal/protocol/media/stripe"
 	"example.com/meshrelay/internal/protocol/wire"
 	"example.com/meshrelay/internal/server/tracker"
 )
@@ -31,3 +33,24 @@ func checkRescuesResume(t *testing.T, memberCount int) {
 func TestRescuesResumeInASmallSiteAfterCongestion(t *testing.T) { checkRescuesResume(t, 8) }
 
 func TestRescuesResumeInALargeSiteAfterCongestion(t *testing.T) { checkRescuesResume(t, 200) }
+
+func TestSiteIsCongestedOnlyIfAShareOfItsMembersLoseMessages(t *testing.T) {
+	const memberCount, lostMessageCount = 400, 200
+	for name, testCase := range map[string]struct {
+		lossyMemberCount int
+		isCongested      bool
+	}{"one stalled member": {1, false}, "a stalled subtree": {memberCount / 10, false}, "a quarter of the members": {memberCount / 4, true}} {
+		t.Run(name, func(t *testing.T) {
+			meeting := newOffice(t, 1, memberCount)
+			leaves := slices.DeleteFunc(slices.Clone(meeting.peers), func(own *peer) bool { return own.member.GetWeight(stripe.Base) > 1 })
+			for _, lossy := range leaves[:testCase.lossyMemberCount] {
+				for range lostMessageCount {
+					meeting.tracker.NoteSiteLoss(meeting.now, lossy.profile.PublicAddress.Addr(), lossy.member)
+				}
+			}
+			if isCongested := leaves[0].member.IsSiteCongested(meeting.now); isCongested != testCase.isCongested {
+				t.Errorf("IsSiteCongested is %t after losses at %d of %d members, expected %t", isCongested, testCase.lossyMemberCount, memberCount, testCase.isCongested)
+			}
+		})
+	}
+}

@@ -1,0 +1,46 @@
+package tracker_test
+
+import (
+	"testing"
+	"time"
+
+	"example.com/meshrelay/internal/protocol/media/stripe"
+	"example.com/meshrelay/internal/protocol/wire"
+)
+
+// addOffice adds memberCount members of one LAN on Wi-Fi, and lets their trees settle.
+func (cell *cell) addOffice(memberCount int) {
+	for index := range memberCount {
+		cell.addPeer(wire.Symmetric, "office", 25e6)
+		report := &cell.peers[len(cell.peers)-1].report
+		if report.SiteRate, report.SiteRoundTrip = 25e6/8, 10*time.Millisecond; index%10 == 0 {
+			cell.runTicks(2)
+		}
+	}
+	cell.runTicks(50)
+}
+
+func newOffice(t *testing.T, seed uint64, memberCount int) *cell {
+	t.Helper()
+	meeting := newCell(t, seed, 50e6)
+	meeting.addOffice(memberCount)
+	return meeting
+}
+
+func TestServerSuppliesTheEntryOfALargeLAN(t *testing.T) {
+	const homeCount = 20
+	meeting := newCell(t, 1, 50e6)
+	for range homeCount {
+		meeting.addPeer(wire.Open, "", 50e6)
+	}
+	meeting.runTicks(50)
+	meeting.addOffice(60)
+	meeting.checkPaths(0)
+	for index := range meeting.tracker.GetLayout().GetLevelStripes(stripe.FullLevel).IterateIndices() {
+		for _, member := range meeting.peers[homeCount:] {
+			if supplier := meeting.peerByID[member.suppliers[index]]; supplier != nil && supplier.profile.Site == "" {
+				t.Errorf("stripe %d enters the office from the home %x, expected the server", index, supplier.id)
+			}
+		}
+	}
+}

@@ -157,3 +157,19 @@ func TestVideoThatCausesAStallAndPacketDelaysIsRetriedWithBackoff(t *testing.T) 
 		t.Errorf("main video was tried %d times in %v, expected 1 to %d", episodeCount, measuredDuration, maxEpisodeCount)
 	}
 }
+
+func TestIsolatedStallsOfTheProcessDoNotLowerTheLevel(t *testing.T) {
+	t.Parallel()
+	const stallCount = 10
+	meeting := servertest.StartMeeting(t, 1)
+	attendees := meeting.StartAttendees(1)
+	meeting.WaitForMainVideo(attendees)
+	for stallIndex := range stallCount {
+		attendees[0].Host.PauseFor(700 * time.Millisecond)
+		meeting.RunFor(700 * time.Millisecond)
+		delayInboundPackets(meeting, attendees[0].Host) // The transport's backlog.
+		if meeting.RunFor(2 * time.Second); attendees[0].IsQualityReduced {
+			t.Fatalf("IsQualityReduced is true after stall %d, expected false", stallIndex)
+		}
+	}
+}

@@ -26,7 +26,7 @@ const (
 	// the server gives no late chunks, and lowers no level.
 	badSecondLimit  = 4
 	lateSecondLimit = 3
-	// For keyFrameWaitSeconds after a change of the level or a gap at the source, video may be waiting for a key frame.
+	// For keyFrameWaitSeconds after a change of the level, a gap at the source or a stall of the process, video may be waiting for a key frame.
 	keyFrameWaitSeconds = 3
 	// After maxRefusedCount tests in a row for which no supplier had padding, the level rises untested.
 	maxRefusedCount = 8
@@ -229,7 +229,8 @@ func (governor *qualityGovernor) addSecond(now clock.Instant, level stripe.Level
 	}
 	governor.levelSeconds++
 	totals := governor.mesh.GetCounters()
-	if level != governor.level || totals.SourceWaits != governor.totals.SourceWaits && !governor.mesh.IsProcessorOverloaded() {
+	hasSourceGap := totals.SourceWaits != governor.totals.SourceWaits && !governor.mesh.IsProcessorOverloaded()
+	if level != governor.level || hasSourceGap || totals.IsolatedStalls != governor.totals.IsolatedStalls {
 		governor.level, governor.levelSeconds = level, 0
 	}
 	isBad := float64(onTimeCount)+lateCredit*float64(lateCount) < goodVideoShare*float64(dueCount) && governor.levelSeconds >= keyFrameWaitSeconds

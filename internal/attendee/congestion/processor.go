@@ -14,6 +14,10 @@ const (
 	stallDecayDivisor = 10
 	overloadStallSum  = 80 * time.Millisecond
 	maxStallSum       = 250 * time.Millisecond
+	// After a stall of overloadStallSum, the suppliers' transports deliver their backlog for up to StallRecovery.
+	StallRecovery = time.Second
+	// A stall is isolated unless the recoveries of those before it add up to maxRecoveryDebt. More frequent ones may be caused by the video.
+	maxRecoveryDebt = 4 * StallRecovery
 )
 
 // Processor detects an overload of the local processor from late timers. Packets then wait for the processor, which
@@ -22,16 +26,25 @@ type Processor struct {
 	lastEvent    clock.Instant
 	stallSum     time.Duration
 	isOverloaded bool
+	// recoveryDebtEnd advances by StallRecovery with each stall of overloadStallSum.
+	recoveryDebtEnd clock.Instant
 }
 
-// AddEvent records that the state machine runs at now, and that it had a timer for deadline.
-func (processor *Processor) AddEvent(now, deadline clock.Instant) {
+// AddEvent records that the state machine runs at now, and that it had a timer for deadline. It reports whether an isolated
+// stall has just ended. The delays and losses within StallRecovery are then no evidence about a link.
+func (processor *Processor) AddEvent(now, deadline clock.Instant) (isIsolatedStall bool) {
 	processor.stallSum = max(processor.stallSum-now.Sub(processor.lastEvent)/stallDecayDivisor, 0)
-	if stall := now.Sub(max(deadline, processor.lastEvent)); stall >= minStall {
+	stall := now.Sub(max(deadline, processor.lastEvent))
+	if stall >= minStall {
 		processor.stallSum = min(processor.stallSum+stall, maxStallSum)
+	}
+	if stall >= overloadStallSum {
+		processor.recoveryDebtEnd = min(max(processor.recoveryDebtEnd, now).Add(StallRecovery), now.Add(2*maxRecoveryDebt))
+		isIsolatedStall = processor.recoveryDebtEnd.Sub(now) <= maxRecoveryDebt
 	}
 	processor.lastEvent = now
 	processor.isOverloaded = processor.stallSum >= overloadStallSum || processor.isOverloaded && processor.stallSum > 0
+	return isIsolatedStall
 }
 
 // GetDelayAllowance returns the part of a packet's delay that recent stalls may explain.

@@ -67,3 +67,19 @@ func TestQueueThatGrowsAboveTheDelayAllowanceIsAnOverload(t *testing.T) {
 		t.Error("the overload count is 0 after a delay of 200 to 400 ms, expected at least 1")
 	}
 }
+
+func TestOnlyInfrequentStallsAreIsolated(t *testing.T) {
+	const stallCount, stallDuration = 20, 200 * time.Millisecond
+	for interval, expected := range map[time.Duration]bool{5 * time.Second: true, time.Second: true, 400 * time.Millisecond: false} {
+		var processor congestion.Processor
+		now, isIsolated := startTime, false
+		for range stallCount {
+			deadline := addTimerEvents(&processor, now, interval-stallDuration, 0)
+			now = deadline.Add(stallDuration)
+			isIsolated = processor.AddEvent(now, deadline)
+		}
+		if isIsolated != expected {
+			t.Errorf("AddEvent returned %t for stall %d at an interval of %v, expected %t", isIsolated, stallCount, interval, expected)
+		}
+	}
+}

@@ -17,7 +17,10 @@ type processorState struct {
 func (mesh *Mesh) CheckProcessor(deadline clock.Instant) {
 	processor := &mesh.uplink.processor
 	wasOverloaded := processor.IsOverloaded()
-	processor.AddEvent(mesh.now, deadline)
+	if processor.AddEvent(mesh.now, deadline) {
+		mesh.counters.IsolatedStalls++
+		mesh.downlink.IgnorePackets(mesh.now.Add(congestion.StallRecovery))
+	}
 	mesh.downlink.DelayAllowance = processor.GetDelayAllowance()
 	switch {
 	case processor.IsOverloaded() == wasOverloaded:

@@ -14,6 +14,7 @@ import (
 	"net/http/httptest"
 	"net/netip"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -67,13 +68,15 @@ func startIdentityProvider(tb testing.TB) string {
 	return provider.URL
 }
 
-// visitor sends the requests of one browser with an empty cache.
+// visitor sends the requests of one browser.
 type visitor struct {
 	tb           testing.TB
 	deployment   *config.Deployment
 	token        string
 	client       *http.Client
 	refusalCount atomic.Int64
+	// cache maps a path to the http.Header of its last response.
+	cache sync.Map
 }
 
 func (load *load) newVisitor(transport *http.Transport, hasSharedAddress bool) *visitor {
@@ -90,20 +93,29 @@ func (load *load) newVisitor(transport *http.Transport, hasSharedAddress bool) *
 	return &visitor{tb: load.b, deployment: load.cluster.Deployment, token: load.issueAttendeeToken(), client: &http.Client{Transport: transport, Jar: cookies}}
 }
 
-// fetchPath reads the response to path, and repeats the request after the delay of each Retry-After.
+// fetchPath reads the response to path unless the cache has it, and repeats the request after the delay of each Retry-After.
 func (visitor *visitor) fetchPath(ctx context.Context, path string) error {
+	cached, _ := visitor.cache.Load(path)
+	cachedHeader, _ := cached.(http.Header)
+	if strings.Contains(cachedHeader.Get("Cache-Control"), "immutable") {
+		return nil
+	}
 	for {
 		request, err := http.NewRequestWithContext(ctx, http.MethodGet, visitor.deployment.Regions[0].Servers[0].URL+path, nil)
 		if err != nil {
 			return err
 		}
 		request.Header = http.Header{"Accept": {"text/html"}, "Accept-Encoding": {"gzip, br"}, "Authorization": {"Bearer " + visitor.token}}
+		if entityTag := cachedHeader.Get("ETag"); entityTag != "" {
+			request.Header.Set("If-None-Match", entityTag)
+		}
 		response, err := visitor.client.Do(request)
 		if err != nil {
 			return err
 		}
 		_, err = io.Copy(io.Discard, response.Body)
-		if err = errors.Join(err, response.Body.Close()); err != nil || response.StatusCode == http.StatusOK {
+		if err = errors.Join(err, response.Body.Close()); err != nil || response.StatusCode == http.StatusOK || response.StatusCode == http.StatusNotModified {
+			visitor.cache.Store(path, response.Header)
 			return err
 		}
 		seconds, err := strconv.Atoi(response.Header.Get("Retry-After"))

@@ -80,6 +80,14 @@ export class RecoveringVideoDecoder {
     if (this.#history.length > maxHistoryLength || this.#historyBytes > maxHistoryBytes) this.#history = [];
   }
 
+  /** Frees the browser's decoder, and drops its frames. Decoding resumes at the next key frame. */
+  releaseDecoder() {
+    this.#closeDecoder();
+    this.#pendingFrames.clear();
+    this.#idleCheckCount = 0;
+    this.isFailing = false;
+  }
+
   /** @param {Frame} keyFrame */
   #startHistory(keyFrame) {
     const codec = findCodec(keyFrame.data) || this.#codec;

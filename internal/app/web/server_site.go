@@ -85,7 +85,7 @@ func MountServerSite(mux *http.ServeMux, siteConfig ServerSiteConfig) {
 	mux.Handle("OPTIONS /api/peer", httpapi.NoContentHandler)
 	mux.Handle("GET /api/peer", httpapi.AllowCrossOrigin(httpapi.HandlerFunc(site.servePeer)))
 	mux.HandleFunc("GET /api/options", func(writer http.ResponseWriter, _ *http.Request) {
-		httpapi.WriteJSON(writer, map[string]any{"has_sign_in": site.HasSignIn, "protocol_version": session.ProtocolVersion})
+		httpapi.WriteJSON(writer, map[string]any{"has_sign_in": site.HasSignIn, "protocol_version": session.ProtocolVersion, "page_files": ListPageFiles()})
 	})
 	mux.Handle("GET /api/ping", httpapi.NoContentHandler)
 	mux.Handle("GET /api/availability", httpapi.AllowCrossOrigin(httpapi.HandlerFunc(site.serveAvailability)))

@@ -275,7 +275,7 @@ func TestWebKitPlays(t *testing.T) {
 		return
 	}
 	// Classic WebDriver cannot run a script before the page's own, and the probe must see the audio output connect.
-	cluster := startClusterBehindProxy(t, func(upstreamURL string) string { return startScriptProxy(t, upstreamURL, "attendee.js", probeScript) })
+	cluster := startClusterBehindProxy(t, func(upstreamURL string) string { return startScriptProxy(t, upstreamURL, probeScript, "attendee.js") })
 	expected := startClipSpeaker(t, cluster)
 	webKit := openWebKitPage(t, issueLink(t, cluster, viewerClaims))
 	webKit.joinMeeting("unlimited")

@@ -63,7 +63,7 @@ func startFilteredCluster(t *testing.T, isRefused func(request *http.Request) bo
 func TestPageRepeatsEachDownloadThatFails(t *testing.T) {
 	t.Parallel()
 	var hasFailed sync.Map
-	fileNames := []string{"peer_worker.js", "video_decoding.js", "audio_mixer.js", "wasm_exec.js", "peer.wasm"}
+	fileNames := []string{"peer_worker.js", "video_worker.js", "audio_mixer.js", "wasm_exec.js", "peer.wasm"}
 	cluster := startFilteredCluster(t, func(request *http.Request) bool {
 		name := path.Base(request.URL.Path)
 		_, isRepeated := hasFailed.LoadOrStore(name, true)

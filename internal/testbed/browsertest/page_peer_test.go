@@ -42,12 +42,17 @@ func (page *page) minimizeWindow() {
 	page.t.Helper()
 	_, err := chromedp.Call(page.ctx, emulation.SetFocusEmulationEnabled, emulation.SetFocusEmulationEnabledParams{})
 	testutil.CheckNoError(page.t, err)
+	page.setWindowState(cdpbrowser.WindowStateMinimized)
+	page.waitForTrue("document.hidden")
+}
+
+func (page *page) setWindowState(state cdpbrowser.WindowState) {
+	page.t.Helper()
 	window, err := chromedp.Call(page.ctx, cdpbrowser.GetWindowForTarget, cdpbrowser.GetWindowForTargetParams{})
 	testutil.CheckNoError(page.t, err)
-	bounds := &cdpbrowser.Bounds{WindowState: cdpbrowser.WindowStateMinimized}
+	bounds := &cdpbrowser.Bounds{WindowState: state}
 	_, err = chromedp.Call(page.ctx, cdpbrowser.SetWindowBounds, cdpbrowser.SetWindowBoundsParams{WindowID: window.WindowID, Bounds: bounds})
 	testutil.CheckNoError(page.t, err)
-	page.waitForTrue("document.hidden")
 }
 
 // The link's host differs from the agent's, so a click on the link's page would not count on the agent's.

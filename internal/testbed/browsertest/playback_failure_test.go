@@ -8,6 +8,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"path"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -57,14 +58,15 @@ func startModifyingProxy(t *testing.T, upstreamURL string, modify func(response 
 // startWorkerProxy returns the URL of a proxy for upstreamURL whose pages run script first in their decoding workers.
 func startWorkerProxy(t *testing.T, upstreamURL, script string) string {
 	t.Helper()
-	return startScriptProxy(t, upstreamURL, "playback_clock.js", script)
+	// Every such worker imports playback_clock.js, and these two are bundled with it.
+	return startScriptProxy(t, upstreamURL, script, "playback_clock.js", "peer_worker.js", "video_worker.js")
 }
 
-// startScriptProxy returns the URL of a proxy for upstreamURL that puts script before the asset assetName.
-func startScriptProxy(t *testing.T, upstreamURL, assetName, script string) string {
+// startScriptProxy returns the URL of a proxy for upstreamURL that puts script before each of assetNames.
+func startScriptProxy(t *testing.T, upstreamURL, script string, assetNames ...string) string {
 	t.Helper()
 	return startModifyingProxy(t, upstreamURL, func(response *http.Response) {
-		if path.Base(response.Request.URL.Path) == assetName && response.StatusCode == http.StatusOK {
+		if slices.Contains(assetNames, path.Base(response.Request.URL.Path)) && response.StatusCode == http.StatusOK {
 			response.Header.Del("Content-Length")
 			response.Body = struct {
 				io.Reader

@@ -17,7 +17,7 @@ func TestWHEPPageFinishesLoadingWithoutItsLogo(t *testing.T) {
 	viewer := startBrowser(t).openTab(withoutWebCodecs)
 	viewer.run(chromedp.Func(func(ctx context.Context, _ *chromedp.Target) error {
 		// Nothing continues the intercepted request.
-		if _, err := chromedp.Call(ctx, fetch.Enable, fetch.EnableParams{Patterns: []*fetch.RequestPattern{{URLPattern: "*/logo.svg"}}}); err != nil {
+		if _, err := chromedp.Call(ctx, fetch.Enable, fetch.EnableParams{Patterns: []*fetch.RequestPattern{{URLPattern: "*/logo.svg*"}}}); err != nil {
 			return err
 		}
 		_, err := chromedp.Call(ctx, cdppage.Navigate, cdppage.NavigateParams{URL: issueLink(t, cluster, viewerClaims)})

@@ -24,7 +24,6 @@ import (
 
 	"example.com/meshrelay/internal/app/config"
 	"example.com/meshrelay/internal/app/httpapi"
-	"example.com/meshrelay/internal/app/pagepeer/bundle"
 	"example.com/meshrelay/internal/app/signin"
 	"example.com/meshrelay/internal/app/web"
 	"example.com/meshrelay/internal/attendee"
@@ -36,8 +35,6 @@ import (
 )
 
 const signInClientID = "relay"
-
-var listPageFiles = sync.OnceValue(web.ListPageFiles)
 
 // startIdentityProvider returns the issuer of an OpenID provider that signs in a new person each time. Its authorization code is the nonce.
 func startIdentityProvider(tb testing.TB) string {
@@ -140,14 +137,14 @@ func (visitor *visitor) openPage(ctx context.Context, path string) error {
 	if err := visitor.fetchPath(ctx, path); err != nil {
 		return err
 	}
-	assetNames := listPageFiles()[1:]
-	failures := make([]error, len(assetNames))
+	filePaths := web.ListPageFiles()
+	failures := make([]error, len(filePaths))
 	var requests sync.WaitGroup
-	for index, name := range assetNames {
-		requests.Go(func() { failures[index] = visitor.fetchPath(ctx, "/"+name) })
+	for index, filePath := range filePaths {
+		requests.Go(func() { failures[index] = visitor.fetchPath(ctx, filePath) })
 	}
 	requests.Wait()
-	for _, path := range []string{"/api/meeting", "/api/peer?region=lab", bundle.GetRuntimePath(), bundle.GetModulePath()} {
+	for _, path := range []string{"/api/meeting", "/api/peer?region=lab"} {
 		if err := visitor.fetchPath(ctx, path); err != nil {
 			return err
 		}

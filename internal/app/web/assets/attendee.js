@@ -14,6 +14,7 @@ import { resendTurns } from "./guest_turns.js";
 import { navigateToAgent, openAgent, quotedLink } from "./handoff.js";
 import { pollMeeting } from "./meeting_poll.js";
 import { PeerSource } from "./peer_source.js";
+import { prefetchPageFiles } from "./prefetch.js";
 import { selectRegion } from "./regions.js";
 import { isPhone, SharingControl } from "./sharing.js";
 import { tabStorage } from "./storage.js";
@@ -155,6 +156,7 @@ function showDelay(error) {
   const problem = error instanceof RequestError ? error.problem : {};
   if (!problem.meeting_title) return showSlate("Connecting", formatError(error), true);
   useLinkWorker();
+  void prefetchPageFiles();
   document.title = problem.meeting_title;
   showSlate(problem.meeting_title, `${describeStart(problem.start_time)} You can leave this page open, or come back with the same link.`);
 }

@@ -15,7 +15,7 @@ func TestFirstDownloadCountsTheScriptsAndStaysUnderItsLimit(t *testing.T) {
 }
 
 func TestFirstDownloadHasFewRequests(t *testing.T) {
-	const maxFileCount = 24
+	const maxFileCount = 10
 	if names := web.ListPageFiles(); len(names) > maxFileCount {
 		t.Errorf("the page names %d files, expected at most %d: %q", len(names), maxFileCount, names)
 	}

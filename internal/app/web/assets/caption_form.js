@@ -28,8 +28,9 @@ const maxPostDurationMs = 1000;
  * Posts line until the servers have its latest text.
  * @param {import("./submitter.js").Submitter} submitter
  * @param {Line} line
+ * @param {(line: Line) => void} discardLine Called if the servers have confirmed no text of line, and no retry follows.
  */
-async function postLine(submitter, line) {
+async function postLine(submitter, line, discardLine) {
   if (line.isPosting) return;
   line.isPosting = true;
   let [text, sendTime] = ["", 0];
@@ -55,8 +56,7 @@ async function postLine(submitter, line) {
     }
   } catch (error) {
     if (!isSaved()) setText("caption-status", `“${line.text}” was not saved. ${formatError(error)}`);
-    // Servers refuse a start before the meeting went live.
-    if (!line.postedText) line.startTime = performance.now();
+    if (!line.postedText) discardLine(line);
   }
   line.isPosting = false;
 }
@@ -88,11 +88,21 @@ export function bindCaptionForm(submitter) {
     id: createRandomID(), revision: 0, language: select.value, text: "", editTime: 0, isPosting: false, postedText: "",
     startTime: Math.max(performance.now() - playoutDelayMs, nextStartTime),
   });
+  // Unsaved words can predate Go live, so they leave the field: a later line would air them under its own start time.
+  const discardLine = (/** @type {Line} */ unsaved) => {
+    if (wrapped?.line === unsaved) wrapped = undefined;
+    if (line !== unsaved) return;
+    const typed = input.value.trimStart();
+    let commonLength = 0;
+    while (commonLength < unsaved.text.length && typed[commonLength] === unsaved.text[commonLength]) commonLength++;
+    [line, input.value] = [undefined, typed.slice(commonLength).trimStart()];
+    if (input.value) startLine().startTime = unsaved.editTime - playoutDelayMs;
+  };
   const postInput = (/** @type {boolean} */ shouldEndLine) => {
     clearTimeout(pauseTimer);
     const [text, rest] = splitCaption(input.value.trimStart());
     const current = Object.assign(startLine(), { text: text.trimEnd(), editTime: performance.now() });
-    postLine(submitter, current);
+    postLine(submitter, current, discardLine);
     if (!current.text) line = undefined; // The next words can follow a long pause, so they start their own line.
     if (!shouldEndLine && !rest) return;
     if (current.text) nextStartTime = current.startTime + lineSpacingMs;

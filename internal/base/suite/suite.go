@@ -40,7 +40,7 @@ type Standard struct{}
 
 // GetNoiseSuite implements Suite.
 func (Standard) GetNoiseSuite() noise.CipherSuite {
-	return noise.NewCipherSuite(x25519Agreement{}, noise.CipherAESGCM, noise.HashSHA256)
+	return noise.NewCipherSuite(keyAgreement, noise.CipherAESGCM, noise.HashSHA256)
 }
 
 // NewAEAD implements Suite.

@@ -1,3 +1,5 @@
+//go:build !js
+
 package suite
 
 import (
@@ -12,6 +14,8 @@ import (
 // x25519Agreement is Noise's 25519 function. It gives the results of noise.DH25519 in under a third of
 // the time, because that also computes the public key in every call. See journal/decisions/sessions.md.
 type x25519Agreement struct{}
+
+var keyAgreement noise.DHFunc = x25519Agreement{}
 
 func (x25519Agreement) GenerateKeypair(entropy io.Reader) (noise.DHKey, error) {
 	var private, public x25519.Key

@@ -39,6 +39,8 @@ type attendeeRecord struct {
 	StartupThumbnails []thumbnailOutcome
 	// FinalPacketCounts has the packets sent to each server in the last finalDuration of the measured time.
 	FinalPacketCounts [deployment.MaxServersPerRegion]int32
+	// The evaluation counts the measured slots of StartupMain here.
+	startupMainOwed, startupPictureOnTime int64
 }
 
 // playoutPosition is the player's state for one speaker and kind.
@@ -52,6 +54,9 @@ type playoutPosition struct {
 
 // Attendee is the media.Player of one attendee.
 type Attendee struct {
+	// TakeLinkStalls, if not nil, returns the stalls of the attendee's link that have started by now and that it has not returned before.
+	TakeLinkStalls func(now time.Duration) []Period
+
 	shard  *Shard
 	sums   *group
 	record attendeeRecord
@@ -59,6 +64,7 @@ type Attendee struct {
 	positions [][media.KindCount]playoutPosition
 	window    slotWindow
 	screen    screen
+	ownStalls ownStalls
 	// primary is known only from decoded packets.
 	primary primaryHistory
 	// owedFrom is the earliest capture time that is owed, and plan.Never during an exemption.

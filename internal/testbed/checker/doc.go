@@ -139,6 +139,11 @@
 //   - saved_share: Chunks saved within 2 s of capture, over those captured while their speaker could reach two servers.
 //     Frames that a speaker dropped count as not saved.
 //   - good_audio_attendee_share: Attendees with at least 99% of their audio on time.
+//   - good_session_share: Attendees that had their first audio within 2 s of the first talking after their start, even
+//     if that was in the warmup, and 99% of both their audio and their picture on time.
+//   - worst_site_good_session_share: The same in the worst site of 20 or more.
+//   - collateral_audio_loss: Missed over owed, of the audio whose attendee had no stall of its process or link of 30 ms
+//     or more between capture and deadline. Only the scenario's stalls are known, not those of a real machine.
 //   - worst_audio_attendee, worst_picture_attendee: The index and on_time share of the worst one.
 //   - longest_audio_gap_ms, audio_skip_count: The longest run of missed audio at any attendee, and the number of audio
 //     skips.

@@ -171,7 +171,13 @@ func (evaluation *evaluation) settleStartupMain(record *attendeeRecord) {
 		index := firstIndex + offset
 		active := meeting.config.Plan.GetActiveSpeaker(time.Duration(index) * meeting.intervals[media.MainVideo])
 		if hasKeyFrame = hasKeyFrame || evaluation.sentFrames[active][media.MainVideo][index] == sentAsKey; hasKeyFrame {
-			seconds[meeting.slots[record.Host.Region][media.MainVideo][index].second].addMainOutcome(outcome)
+			truth := &meeting.slots[record.Host.Region][media.MainVideo][index]
+			seconds[truth.second].addMainOutcome(outcome)
+			if outcome&isOwed != 0 && meeting.isMeasuredSlot(truth) {
+				if record.startupMainOwed++; outcome&isPictureOnTime != 0 {
+					record.startupPictureOnTime++
+				}
+			}
 		}
 	}
 }

@@ -111,6 +111,7 @@ func (audience *audience) computeFigures() Figures {
 		MaxWindowEgressShare: audience.getMaxWindowShare(),
 		MeshEgressShare:      getRatio(mesh[egressBytes], mesh[deliveredBytes]),
 		AudioOnTime:          getRatio(total[audioOnTime], total[audioOwed]),
+		CollateralAudioLoss:  getRatio(total[unstalledAudioMissed], total[unstalledAudioOwed]),
 		MainOnTime:           getRatio(total[mainOnTime], total[mainOwed]),
 		ThumbnailOnTime:      getRatio(total[thumbnailOnTime], total[thumbnailOwed]),
 		MiddleOnTime:         getRatio(total[middleOnTime], total[mainOwed]),
@@ -136,6 +137,7 @@ func (audience *audience) computeFigures() Figures {
 		RefusalCount:         total[rescueRefusals],
 	}
 	audience.addAttendeeFigures(&figures)
+	audience.addSessionFigures(&figures)
 	audience.addServerFigures(&figures)
 	if audience.summary.HasDecodedPackets {
 		getShare := func(cause int) Figure { return getRatio(total[cause], total[deliveredBytes]) }

@@ -61,33 +61,36 @@ func (worst *WorstAttendee) addCandidate(index int32, onTime Figure) {
 // Figures describes the measured time of all attendees, of a region or of a class. The package comment
 // defines each key.
 type Figures struct {
-	AttendeeCount           int           `json:"attendee_count"`
-	EgressShare             Figure        `json:"egress_share"`
-	MaxWindowEgressShare    Figure        `json:"max_window_egress_share"`
-	MeshEgressShare         Figure        `json:"mesh_egress_share"`
-	AudioOnTime             Figure        `json:"audio_on_time"`
-	MainOnTime              Figure        `json:"main_on_time"`
-	ThumbnailOnTime         Figure        `json:"thumbnail_on_time"`
-	MiddleOnTime            Figure        `json:"middle_on_time"`
-	PictureOnTime           Figure        `json:"picture_on_time"`
-	QualityChangesPerMinute Figure        `json:"quality_changes_per_minute"`
-	SavedShare              Figure        `json:"saved_share"`
-	GoodAudioAttendeeShare  Figure        `json:"good_audio_attendee_share"`
-	AudioArrivalP99         Figure        `json:"audio_arrival_p99_ms"`
-	AudioPlayP99            Figure        `json:"audio_play_p99_ms"`
-	FirstAudioP99           Figure        `json:"first_audio_p99_ms"`
-	FirstVideoP99           Figure        `json:"first_video_p99_ms"`
-	UploadPerDelivered      Figure        `json:"upload_per_delivered"`
-	UplinkQueueP99          Figure        `json:"uplink_queue_p99_ms"`
-	SiteCopies              Figure        `json:"site_copies"`
-	EgressByCause           *EgressCauses `json:"egress_by_cause"`
-	StaleRequestShare       Figure        `json:"stale_request_share"`
-	MaxStarvingCount        Figure        `json:"max_starving_count"`
-	MergeP99                Figure        `json:"merge_p99_ms"`
-	MaxServerAttendeeShare  Figure        `json:"max_server_attendee_share"`
-	AttendeesPerServerCore  Figure        `json:"attendees_per_server_core"`
-	ServerCPUSeconds        Figure        `json:"server_cpu_seconds"`
-	ServerMaxResidentBytes  Figure        `json:"server_max_rss_bytes"`
+	AttendeeCount             int           `json:"attendee_count"`
+	EgressShare               Figure        `json:"egress_share"`
+	MaxWindowEgressShare      Figure        `json:"max_window_egress_share"`
+	MeshEgressShare           Figure        `json:"mesh_egress_share"`
+	AudioOnTime               Figure        `json:"audio_on_time"`
+	MainOnTime                Figure        `json:"main_on_time"`
+	ThumbnailOnTime           Figure        `json:"thumbnail_on_time"`
+	MiddleOnTime              Figure        `json:"middle_on_time"`
+	PictureOnTime             Figure        `json:"picture_on_time"`
+	QualityChangesPerMinute   Figure        `json:"quality_changes_per_minute"`
+	SavedShare                Figure        `json:"saved_share"`
+	GoodAudioAttendeeShare    Figure        `json:"good_audio_attendee_share"`
+	GoodSessionShare          Figure        `json:"good_session_share"`
+	WorstSiteGoodSessionShare Figure        `json:"worst_site_good_session_share"`
+	CollateralAudioLoss       Figure        `json:"collateral_audio_loss"`
+	AudioArrivalP99           Figure        `json:"audio_arrival_p99_ms"`
+	AudioPlayP99              Figure        `json:"audio_play_p99_ms"`
+	FirstAudioP99             Figure        `json:"first_audio_p99_ms"`
+	FirstVideoP99             Figure        `json:"first_video_p99_ms"`
+	UploadPerDelivered        Figure        `json:"upload_per_delivered"`
+	UplinkQueueP99            Figure        `json:"uplink_queue_p99_ms"`
+	SiteCopies                Figure        `json:"site_copies"`
+	EgressByCause             *EgressCauses `json:"egress_by_cause"`
+	StaleRequestShare         Figure        `json:"stale_request_share"`
+	MaxStarvingCount          Figure        `json:"max_starving_count"`
+	MergeP99                  Figure        `json:"merge_p99_ms"`
+	MaxServerAttendeeShare    Figure        `json:"max_server_attendee_share"`
+	AttendeesPerServerCore    Figure        `json:"attendees_per_server_core"`
+	ServerCPUSeconds          Figure        `json:"server_cpu_seconds"`
+	ServerMaxResidentBytes    Figure        `json:"server_max_rss_bytes"`
 
 	// The remaining keys explain the ones above.
 	MainLate           Figure        `json:"main_late"`
@@ -139,12 +142,18 @@ type TimelinePoint struct {
 	AudioOwedCount     int64 `json:"audio_owed_count"`
 	MainOwedCount      int64 `json:"main_owed_count"`
 	ThumbnailOwedCount int64 `json:"thumbnail_owed_count"`
+	// CollateralAudioLoss is a share of UnstalledAudioOwedCount.
+	CollateralAudioLoss     Figure `json:"collateral_audio_loss"`
+	UnstalledAudioOwedCount int64  `json:"unstalled_audio_owed_count"`
 	// DueCounts is set for a region in the measured time.
-	DueCounts DueCounts `json:"-"`
+	DueCounts DueCounts `json:"due_counts,omitzero"`
 }
 
 // DueCounts has, for each stripe.Level, the frames that were owed and due, and those of them that were on time.
-type DueCounts [stripe.LevelCount]struct{ Due, OnTime float64 }
+type DueCounts [stripe.LevelCount]struct {
+	Due    float64 `json:"due"`
+	OnTime float64 `json:"on_time"`
+}
 
 // RegionClass names the attendees of one access class in one region.
 type RegionClass struct {

@@ -185,6 +185,9 @@ func (attendee *Attendee) settleSlots(now time.Duration) {
 	}
 	window, meeting := &attendee.window, attendee.shard.meeting
 	window.nextSettle = now + settleInterval
+	if attendee.TakeLinkStalls != nil {
+		attendee.ownStalls.addStalls(attendee.TakeLinkStalls(now)...)
+	}
 	for kind := range media.Kind(media.RecordedKindCount) {
 		interval, slots := meeting.intervals[kind], window.slots[kind]
 		endIndex := min(int((now-PlayDeadline-1)/interval), len(slots))
@@ -201,6 +204,7 @@ func (attendee *Attendee) settleSlots(now time.Duration) {
 		}
 		window.nextIndex[kind] = max(window.nextIndex[kind], endIndex)
 	}
+	attendee.ownStalls.discardBefore(time.Duration(window.nextIndex[media.Audio]) * meeting.intervals[media.Audio])
 }
 
 func (attendee *Attendee) settleAudio(index int, truth *slot, isSlotOwed bool) {
@@ -217,6 +221,11 @@ func (attendee *Attendee) settleAudio(index int, truth *slot, isSlotOwed bool) {
 	second := &attendee.sums.Seconds[truth.second]
 	second[audioOwed] += owedCount
 	second[audioOnTime] += onTimeCount
+	interval := attendee.shard.meeting.intervals[media.Audio]
+	if start := time.Duration(index) * interval; !attendee.ownStalls.overlapsPeriod(Period{start, start + interval + PlayDeadline}, attendee.shard.getTime()) {
+		second[unstalledAudioOwed] += owedCount
+		second[unstalledAudioMissed] += owedCount - onTimeCount
+	}
 	if attendee.shard.meeting.isInFlightAtEvent(media.Audio, index) {
 		second[audioOwedAtEvent] += owedCount
 		second[audioOnTimeAtEvent] += onTimeCount

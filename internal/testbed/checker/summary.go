@@ -14,7 +14,7 @@ import (
 )
 
 // summaryVersion changes with every change to the fields of Summary or their meaning.
-const summaryVersion = 8
+const summaryVersion = 9
 
 // The counters of one second. Frames count at their capture time and bytes when they are sent or played.
 const (
@@ -31,6 +31,9 @@ const (
 	thumbnailOnTime
 	pictureOnTime
 	middleOnTime
+	// These count the audio whose attendee had no stall of its own between capture and deadline.
+	unstalledAudioOwed
+	unstalledAudioMissed
 	audioSkips
 	mainLate
 	mainUndecodable

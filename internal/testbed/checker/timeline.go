@@ -39,6 +39,7 @@ func (audience *audience) buildTimeline(name string) []TimelinePoint {
 			EgressBytes:     sums[egressBytes], DeliveredBytes: sums[deliveredBytes], UploadBytes: sums[uploadBytes],
 			StarvingCount: sums[starvingAttendees], RefusalCount: sums[rescueRefusals], StaleRequests: sums[staleRequests],
 			AudioOwedCount: sums[audioOwed], MainOwedCount: sums[mainOwed], ThumbnailOwedCount: sums[thumbnailOwed],
+			CollateralAudioLoss: getRatio(sums[unstalledAudioMissed], sums[unstalledAudioOwed]), UnstalledAudioOwedCount: sums[unstalledAudioOwed],
 		}
 		if audience.region != scenario.Any && second >= audience.meeting.firstSecond {
 			points[second].DueCounts = audience.getDueCounts(audience.region, second)

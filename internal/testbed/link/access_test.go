@@ -125,6 +125,23 @@ func TestStallHoldsBothDirectionsAndDropsNothing(t *testing.T) {
 	}
 }
 
+func TestTakeStallsReturnsThePeriodsInWhichPacketsWereHeld(t *testing.T) {
+	const count, interval = 3000, 10 * millisecond
+	access := link.Access{Uplink: 1e8, Downlink: 1e8, Queue: millisecond, Stall: link.Stall{Interval: 2 * time.Second, Duration: 150 * millisecond}}
+	harness := newPair(t, access)
+	harness.sendSeries(0, harness.getLocalEndpoint(1), count, interval)
+	stalls := harness.network.GetHost(0).TakeStalls(count * interval)
+	for _, packet := range harness.recorders[1].packets {
+		sendTime := time.Duration(packet.number) * interval
+		isInStall := slices.ContainsFunc(stalls, func(stall link.StallPeriod) bool { return stall.Start <= sendTime && sendTime < stall.End })
+		if isHeld := packet.at-sendTime > 2*millisecond; isHeld && !isInStall {
+			t.Errorf("the packet of %v was held, expected that only in the stalls %v", sendTime, stalls)
+		}
+	}
+	checkNear(t, "stall count", len(stalls), 15, 0.5)
+	checkNear(t, "stall count of a second call", len(harness.network.GetHost(0).TakeStalls(count*interval)), 0, 0)
+}
+
 func TestMTUDropsLargerDatagrams(t *testing.T) {
 	forEachDirection(t, link.Access{}, func(t *testing.T, harness *harness, from, to int) {
 		for _, mtu := range []int{link.DefaultMTU, 1280} {

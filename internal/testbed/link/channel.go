@@ -31,10 +31,8 @@ type channel struct {
 
 // interference holds the stalls and the cross traffic of a channel.
 type interference struct {
-	stall Stall
-	// stallRandom has the same seed in both directions of a link, so that they stall together.
-	stallRandom          *rand.Rand
-	stallStart, stallEnd time.Duration
+	// stalls is equal in both directions of a link, so that they stall together. It is nil without stalls.
+	stalls *stallSchedule
 	// heldUntil is busyUntil including stalls. A stall holds packets and does not fill the queue.
 	heldUntil time.Duration
 
@@ -73,18 +71,14 @@ func (channel *channel) setLoss(loss, burst float64) {
 }
 
 func (channel *channel) setInterference(now time.Duration, stall Stall, crossTraffic Rate, seed uint64) {
-	hasStall := stall.Interval > 0 && stall.Duration > 0
-	if !hasStall && crossTraffic <= 0 {
+	stalls := newStallSchedule(now, stall, seed)
+	if stalls == nil && crossTraffic <= 0 {
 		channel.interference = nil
 		return
 	}
-	state := &interference{nextCrossArrival: now}
+	state := &interference{stalls: stalls, nextCrossArrival: now}
 	if crossTraffic > 0 {
 		state.crossInterval = max(1, time.Duration(DefaultMTU*getNanosecondsPerByte(crossTraffic)))
-	}
-	if hasStall {
-		state.stall, state.stallRandom = stall, rand.New(rand.NewPCG(seed, uint64(now)))
-		state.stallStart, state.stallEnd = now, now
 	}
 	channel.interference = state
 }
@@ -108,7 +102,7 @@ func (channel *channel) enqueuePacket(now time.Duration, wireBytes int, random *
 	serialization := time.Duration(float64(wireBytes) * channel.nanosecondsPerByte)
 	departure = now + queueDelay + serialization
 	channel.busyUntil = departure
-	if channel.interference != nil && channel.interference.stallRandom != nil {
+	if channel.interference != nil && channel.interference.stalls != nil {
 		departure = channel.interference.applyStalls(departure, serialization)
 	}
 	if chance := channel.lossChance[channel.wasLost&1]; chance > 0 && random.Float32() < chance {
@@ -140,12 +134,8 @@ func (channel *channel) admitCrossTraffic(now time.Duration) {
 // applyStalls returns the departure time of a packet that would leave at departure without stalls.
 func (state *interference) applyStalls(departure, serialization time.Duration) time.Duration {
 	departure = max(departure, state.heldUntil+serialization)
-	for departure >= state.stallStart {
-		departure = max(departure, state.stallEnd)
-		// The gap is exponential, and its mean makes the starts Interval apart on average.
-		meanGap := max(state.stall.Interval-state.stall.Duration, 0)
-		state.stallStart = state.stallEnd + 1 + time.Duration(state.stallRandom.ExpFloat64()*float64(meanGap))
-		state.stallEnd = state.stallStart + state.stall.Duration
+	for ; departure >= state.stalls.next.Start; state.stalls.drawNextStall() {
+		departure = max(departure, state.stalls.next.End)
 	}
 	state.heldUntil = departure
 	return departure

@@ -46,6 +46,7 @@ type Host struct {
 	access                         Access
 	uplinkPolicer, downlinkPolicer policer
 	impairment                     Impairment
+	stallLog                       stallLog
 	blockedPeers                   []int32
 	streams                        map[streamKey]*stream
 	buffered                       []*Packet
@@ -86,6 +87,8 @@ func (host *Host) SetAccess(now time.Duration, access Access) {
 		stallSeed := host.network.deriveSeed(stallSeedDomain, int(host.info.Index))
 		host.uplink.setInterference(now, access.Stall, access.CrossTraffic, stallSeed)
 		host.downlink.setInterference(now, access.Stall, 0, stallSeed)
+		host.logStalls(now)
+		host.stallLog.schedule = newStallSchedule(now, access.Stall, stallSeed)
 	}
 }
 

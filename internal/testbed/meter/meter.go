@@ -26,8 +26,15 @@ func NewTable(run *plan.Plan, spareSpeakers ...int) *Table {
 }
 
 // AddAttendee starts the stay of the attendee on host in shard, and counts its packets from now on.
-func (table *Table) AddAttendee(shard *checker.Shard, host link.HostInfo) *checker.Attendee {
+func (table *Table) AddAttendee(shard *checker.Shard, linkHost *link.Host) *checker.Attendee {
+	host := linkHost.GetInfo()
 	attendee := shard.AddAttendee(table.convertHost(&host), int(host.Site))
+	attendee.TakeLinkStalls = func(now time.Duration) (stalls []checker.Period) {
+		for _, stall := range linkHost.TakeStalls(now) {
+			stalls = append(stalls, checker.Period(stall))
+		}
+		return stalls
+	}
 	if table.plan.Attendees[host.Index-table.firstAttendeeHost].IsOfficeRelay {
 		attendee.ExcludeFromAudience()
 	}

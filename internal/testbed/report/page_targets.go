@@ -1,6 +1,9 @@
 package report
 
-import "strings"
+import (
+	"slices"
+	"strings"
+)
 
 const (
 	// A scenario whose name ends in pageSuffix, and that pageTargets lacks, has the targets of its scenario of agents with
@@ -21,8 +24,38 @@ var pageTargets = map[string]func(list *targetList){
 	"not-a-lan-browsers":       scenarioTargets["not-a-lan"],
 	"one-megabit-browsers":     func(list *targetList) { list.addPicture(list.total, 0.22, 0.97) },
 	"deep-cascade":             func(list *targetList) { list.addPicture(list.total, 0.22, 0.95) },
-	"server-stalls":            func(list *targetList) { list.addOutageTargets(0.08, 23, 25) },
 	"region-restart-browsers":  func(list *targetList) { list.addOutageTargets(0.12, 16, 20) },
+	"server-stalls": func(list *targetList) {
+		list.addOutageTargets(0.08, 23, 25)
+		list.addShareInEachSecond("india", 23, 0.9, audioKey)
+		list.addShareInEachSecond("india", 26, 0.9, mainKey)
+	},
+	"pause-during-move": func(list *targetList) {
+		list.addShareInEachSecond("india", 19, 0.9, audioKey)
+		list.addShareInEachSecond("india", 22, 0.9, mainKey)
+	},
+	"region-flaps": func(list *targetList) { list.addMaximum(list.total, audioGapKey, 5000) },
+	"office-wifi": func(list *targetList) {
+		list.addEgress(list.total, "egress_share", 0.05)
+		list.addShare(list.selectClass("office"), 0.999, audioKey)
+		list.addShare(list.selectClass("office"), 0.96, mainKey)
+	},
+	"policed-udp": func(list *targetList) {
+		list.addShare(slices.Concat(list.selectClass("office"), list.selectClass("visitor")), 0.85, mainKey)
+		list.addShare(list.selectClass("home"), 0.97, mainKey)
+	},
+	"full-office-relay": func(list *targetList) {
+		list.addMaximum(list.total, audioGapKey, 3500)
+		list.addShare(list.selectClass("tower"), 0.93, mainKey)
+	},
+	"stalls-laptops": func(list *targetList) {
+		list.addShare(list.total, 0.992, mainKey)
+		list.addMaximum(list.total, collateralKey, 0.00002)
+	},
+	"stalls-cluster": func(list *targetList) { list.addShare(list.total, 0.95, mainKey) },
+	"stalls-go-live": func(list *targetList) {
+		list.addMaximum(selectPeriods(list.report.TotalTimeline, 10, 0), collateralKey, 0.01)
+	},
 	"cold-burst-browsers": func(list *targetList) {
 		list.addOutageTargets(0.10, 15, 18)
 		list.addMaximum(list.total, "first_audio_p99_ms", 7000)
@@ -40,6 +73,10 @@ var pageTargets = map[string]func(list *targetList){
 	"town-hall": func(list *targetList) {
 		list.addQuality(0.08, 0.9995, 0.995)
 		list.addRecovery(3)
+		list.addShareInEachSecond("india", 11, 0.9, audioKey)
+		list.addShareInEachSecond("india", 14, 0.999, audioKey)
+		list.addShareInEachSecond("india", 15, 0.99, mainKey)
+		list.addMinimum(list.selectRegion("india"), "good_session_share", 0.97)
 	},
 	"go-live-rush": func(list *targetList) {
 		list.addQuality(0.08, 0.9995, 0.995)
@@ -67,6 +104,7 @@ func (list *targetList) addAllBrowsersTargets() {
 	list.addQuality(0.07, 0.9999, 0.998)
 	list.addEgress(list.total, "mesh_egress_share", 0.01)
 	list.addMaximum(list.total, "site_copies", 2)
+	list.addMinimum(list.total, "good_session_share", 0.99)
 	list.addStartup(1500, 3500)
 	list.addPageBytes(1_500_000)
 }

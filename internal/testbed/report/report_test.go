@@ -133,6 +133,23 @@ func TestRegionOutageRequiresAudioInEachSecondOfTheReturn(t *testing.T) {
 	}
 }
 
+func TestTargetsOfAPauseHoldForEachSecondOfItsRegion(t *testing.T) {
+	for _, test := range []struct {
+		region     string
+		badSecond  int
+		isExpected bool
+	}{{"india", 18, true}, {"india", 19, false}, {"europe", 19, true}} {
+		result := newResult()
+		result.Timeline = []checker.TimelinePoint{
+			{Region: test.region, Second: test.badSecond, AudioOnTime: 0.89, AudioOwedCount: 100},
+			{Region: "india", Second: 20, AudioOnTime: 1, AudioOwedCount: 100_000},
+		}
+		if audio := report.New(report.Run{Scenario: "pause-during-move", Scale: 1}, result).Targets[0]; audio.IsMet != test.isExpected {
+			t.Errorf("with 89%% of the audio in second %d of %s the target is %+v, expected met to be %t", test.badSecond, test.region, audio, test.isExpected)
+		}
+	}
+}
+
 func TestWriteOverlay(t *testing.T) {
 	source := report.New(report.Run{}, newResult())
 	series := []report.Series{source.GetSeries("before", ""), source.GetSeries(markupName, markupName)}

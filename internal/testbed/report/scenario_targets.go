@@ -4,6 +4,8 @@ import "slices"
 
 const audioKey, mainKey, thumbnailKey, pictureKey = "audio_on_time", "main_on_time", "thumbnail_on_time", "picture_on_time"
 
+const collateralKey, audioGapKey = "collateral_audio_loss", "longest_audio_gap_ms"
+
 // scenarioTargets adds the targets of each scenario of agents that has some.
 var scenarioTargets = map[string]func(list *targetList){
 	"all-hands": func(list *targetList) {
@@ -99,6 +101,7 @@ var scenarioTargets = map[string]func(list *targetList){
 		list.addQuality(0.04, 0.999, 0.995)
 		list.addMaximum(list.total, "site_copies", 1.5)
 	},
+	"starved-udp":     func(list *targetList) { list.addMaximum(list.total, audioGapKey, 3500) },
 	"wifi-everywhere": func(list *targetList) { list.addQuality(0.15, 0.999, 0.993) },
 	"full-hour": func(list *targetList) {
 		list.addQuality(0.08, 0.9995, 0.998)

@@ -27,6 +27,7 @@ var qualityColumns = []column{
 	{"attendees", "attendee_count"}, {"egress", "egress_share"}, {"window", "max_window_egress_share"}, {"mesh", "mesh_egress_share"},
 	{"audio", "audio_on_time"}, {"main", "main_on_time"}, {"thumbnail", "thumbnail_on_time"}, {"picture", "picture_on_time"},
 	{"late", "main_late"}, {"good audio", "good_audio_attendee_share"}, {"saved", "saved_share"},
+	{"good session", "good_session_share"}, {"worst site", "worst_site_good_session_share"}, {"collateral", collateralKey},
 }
 
 var delayColumns = []column{
@@ -54,7 +55,7 @@ func formatFigure(key string, figure checker.Figure) string {
 	switch value := float64(figure); {
 	case figure.IsMissing():
 		return "-"
-	case key == "audio_on_time" || key == "saved_share":
+	case key == "audio_on_time" || key == "saved_share" || key == collateralKey:
 		return fmt.Sprintf("%.3f%%", 100*value)
 	case isShare(key):
 		return fmt.Sprintf("%.2f%%", 100*value)

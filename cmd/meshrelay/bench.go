@@ -14,13 +14,16 @@ import (
 )
 
 type benchCommand struct {
-	RunOnSockets benchRunCommand       `cmd:"" name:"run" help:"Run a scenario on real sockets and disks of this machine, in real time."`
-	Simulate     benchSimulateCommand  `cmd:"" help:"Run a scenario in the deterministic simulator."`
-	Campaign     benchCampaignCommand  `cmd:"" help:"Simulate small meetings under seeded random faults."`
-	Workloads    benchWorkloadsCommand `cmd:"" help:"Simulate random audiences, networks and faults, and expect the quality that is due."`
-	Plot         benchPlotCommand      `cmd:"" help:"Overlay the timelines of several reports in one SVG image."`
-	Worker       benchWorkerCommand    `cmd:"" help:"Run one machine's part of a scenario on real sockets."`
-	Merge        benchMergeCommand     `cmd:"" help:"Write the report from the parts of all workers."`
+	RunOnSockets     benchRunCommand              `cmd:"" name:"run" help:"Run a scenario on real sockets and disks of this machine, in real time."`
+	Simulate         benchSimulateCommand         `cmd:"" help:"Run a scenario in the deterministic simulator."`
+	SimulateWorkload benchSimulateWorkloadCommand `cmd:"" help:"Simulate one random workload, and write its report."`
+	SimulateSet      benchSimulateSetCommand      `cmd:"" help:"Simulate a fixed set of scenarios and workloads."`
+	Compare          benchCompareCommand          `cmd:"" help:"Compare the results of a set between versions."`
+	Campaign         benchCampaignCommand         `cmd:"" help:"Simulate small meetings under seeded random faults."`
+	Workloads        benchWorkloadsCommand        `cmd:"" help:"Simulate random audiences, networks and faults, and expect the quality that is due."`
+	Plot             benchPlotCommand             `cmd:"" help:"Overlay the timelines of several reports in one SVG image."`
+	Worker           benchWorkerCommand           `cmd:"" help:"Run one machine's part of a scenario on real sockets."`
+	Merge            benchMergeCommand            `cmd:"" help:"Write the report from the parts of all workers."`
 }
 
 // benchFlags selects a run. The commands that run one share them.

@@ -24,13 +24,20 @@ type Problem struct {
 	Kind, Detail string
 }
 
-// Simulate runs the workload with options, whose Plan and BlocksAccess it sets, and returns its problems.
-func (workload *Workload) Simulate(ctx context.Context, options simulator.Options) ([]Problem, error) {
+// SetPlan sets the Plan and BlocksAccess of options to those of the workload.
+func (workload *Workload) SetPlan(options *simulator.Options) error {
 	source, err := scenario.Parse(fmt.Sprintf("workload-%d.yaml", workload.Seed), []byte(workload.FormatScenario()))
-	if err != nil {
+	if err == nil {
+		options.Plan, options.BlocksAccess = plan.New(source), blocksAccess
+	}
+	return err
+}
+
+// Simulate runs the workload with options, and returns its problems.
+func (workload *Workload) Simulate(ctx context.Context, options simulator.Options) ([]Problem, error) {
+	if err := workload.SetPlan(&options); err != nil {
 		return nil, err
 	}
-	options.Plan, options.BlocksAccess = plan.New(source), blocksAccess
 	outcome, err := simulator.Run(ctx, options)
 	if err != nil {
 		return nil, err

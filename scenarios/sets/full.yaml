@@ -1,0 +1,38 @@
+# The scenarios that have targets, at reduced scale, and 100 workloads. The longest runs come first.
+scenarios:
+  - {name: pause-during-move,           file: ../pause-during-move.yaml,           flags: --reverse-proxy --virtual-machines}
+  - {name: stalls-cluster,              file: ../stalls-cluster.yaml,              flags: --warmup 16s --duration 22s --set cells.min_group_size=300}
+  - {name: stalls-go-live,              file: ../stalls-go-live.yaml,              flags: --scale 0.5}
+  - {name: stalls-laptops,              file: ../stalls-laptops.yaml,              flags: --scale 0.4 --warmup 14s}
+  - {name: office-wifi,                 file: ../office-wifi.yaml}
+  - {name: policed-udp,                 file: ../policed-udp.yaml}
+  - {name: region-flaps,                file: ../region-flaps.yaml}
+  - {name: full-office-relay,           file: ../full-office-relay.yaml}
+  - {name: starved-udp,                 file: ../starved-udp.yaml}
+  - {name: town-hall,                   file: ../town-hall.yaml,                   flags: --region india --scale 0.05 --warmup 20s --duration 25s}
+  - {name: server-stalls,               file: ../server-stalls.yaml,               flags: --scale 0.25 --warmup 16s --duration 32s}
+  - {name: region-restart-browsers,     file: ../region-restart-browsers.yaml,     flags: --scale 0.2 --warmup 20s}
+  - {name: cold-burst-browsers,         file: ../cold-burst-browsers.yaml,         flags: --scale 0.2 --duration 22s}
+  - {name: downlink-outage-browsers,    file: ../downlink-outage-browsers.yaml,    flags: --scale 0.2 --warmup 20s --duration 30s}
+  - {name: one-megabit-browsers,        file: ../one-megabit-browsers.yaml,        flags: --scale 0.5 --warmup 20s --duration 25s}
+  - {name: deep-cascade,                file: ../deep-cascade.yaml,                flags: --scale 0.4 --warmup 20s --duration 45s}
+  - {name: go-live-rush,                file: ../go-live-rush.yaml,                flags: --scale 0.25 --warmup 14s --duration 28s}
+  - {name: peak-faults-browsers,        file: ../peak-faults-browsers.yaml,        flags: --scale 0.1 --warmup 16s --duration 60s}
+  - {name: rolling-restart-browsers,    file: ../rolling-restart-browsers.yaml,    flags: --scale 0.06 --warmup 16s --duration 55s}
+  - {name: mass-reload,                 file: ../mass-reload.yaml,                 flags: --scale 0.4 --warmup 16s --duration 25s}
+  - {name: locked-offices,              file: ../locked-offices.yaml,              flags: --scale 0.3 --warmup 24s --duration 20s}
+  - {name: not-a-lan-browsers,          file: ../not-a-lan-browsers.yaml,          flags: --scale 0.5 --warmup 20s --duration 20s}
+  - {name: all-browsers,                file: ../all-browsers.yaml,                flags: --region oceania --scale 0.3 --warmup 14s --duration 30s}
+  - {name: congestion-cascade-browsers, file: ../congestion-cascade-browsers.yaml, flags: --region oceania --scale 0.25 --warmup 14s --duration 40s}
+  - {name: region-outage,               file: ../region-outage.yaml,               flags: --scale 0.1 --warmup 24s --duration 80s}
+  - {name: thin-opening,                file: ../thin-opening.yaml,                flags: --scale 0.1 --warmup 14s --duration 50s}
+  - {name: one-megabit,                 file: ../one-megabit.yaml,                 flags: --scale 0.5 --warmup 20s --duration 25s}
+  - {name: low-turnout,                 file: ../low-turnout.yaml,                 flags: --scale 0.3 --warmup 14s --duration 20s}
+  - {name: cold-burst,                  file: ../cold-burst.yaml,                  flags: --scale 0.2 --duration 20s}
+  - {name: downlink-outage,             file: ../downlink-outage.yaml,             flags: --scale 0.2 --duration 30s}
+  - {name: uplink-outage,               file: ../uplink-outage.yaml,               flags: --scale 0.15 --warmup 20s --duration 28s}
+  - {name: region-restart,              file: ../region-restart.yaml,              flags: --scale 0.15 --warmup 14s}
+  - {name: not-a-lan,                   file: ../not-a-lan.yaml,                   flags: --scale 0.5 --warmup 20s --duration 20s}
+  - {name: firewalled-offices,          file: ../firewalled-offices.yaml,          flags: --region oceania --scale 0.3 --warmup 14s --duration 20s}
+  - {name: wifi-everywhere,             file: ../wifi-everywhere.yaml,             flags: --region oceania --scale 0.3 --warmup 14s --duration 30s}
+workloads: {first_seed: 7800001, count: 100, min_attendees: 150, max_attendees: 600}

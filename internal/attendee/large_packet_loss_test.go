@@ -10,7 +10,7 @@ import (
 
 func TestAttendeesLeaveAServerThatLosesOnlyLargePackets(t *testing.T) {
 	const lossShare, maxSmallPacketBytes = 0.8, 500
-	meeting, attendees := servertest.StartMesh(knownbug.ExpectFailure(t, "n-rescue3", `played \d+ frames of main`), 1)
+	meeting, attendees := servertest.StartMesh(knownbug.ExpectFailure(t, "n-rescue3", `played (\d+) frames of main`).WithMinimum(150), 1)
 	for _, attendee := range attendees {
 		// SendPacket calls IsPacketLost before IsInboundPacketLost, which has no parameter for the sender.
 		var sender *servertest.Host

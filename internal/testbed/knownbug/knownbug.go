@@ -1,14 +1,17 @@
 // Package knownbug marks the assertions of open bugs as expected to fail.
 //
 // A test passes its Mark to the assertion of its bug. The mark logs the messages that match its pattern instead of failing.
+// WithMinimum and WithMaximum bound the figure in such a message, so that the bug cannot get worse unnoticed.
 // Any other message, a failure on the test's own testing.T and a panic fail the test.
 // With MESHRELAY_TEST_KNOWN_BUGS=1, a mark excuses nothing.
 package knownbug
 
 import (
 	"fmt"
+	"math"
 	"os"
 	"regexp"
+	"strconv"
 	"sync/atomic"
 	"testing"
 )
@@ -24,6 +27,32 @@ type Mark struct {
 	pattern *regexp.Regexp
 	// hasMatched is shared with the marks of subtests.
 	hasMatched *atomic.Bool
+	// bound is nil if the mark excuses every message that matches.
+	bound *figureBound
+}
+
+// figureBound is the range that a mark excuses for the number in the first group of its pattern.
+type figureBound struct{ minimum, maximum float64 }
+
+// WithMinimum returns the mark, which then excuses a message only if the number in its pattern's first group is at least minimum.
+func (mark *Mark) WithMinimum(minimum float64) *Mark {
+	mark.bound = &figureBound{minimum, math.Inf(1)}
+	return mark
+}
+
+// WithMaximum returns the mark, which then excuses a message only if the number in its pattern's first group is at most maximum.
+func (mark *Mark) WithMaximum(maximum float64) *Mark {
+	mark.bound = &figureBound{math.Inf(-1), maximum}
+	return mark
+}
+
+// containsFigure reports whether groups, the result of a match, has a number within the bound.
+func (bound *figureBound) containsFigure(groups []string) bool {
+	if len(groups) < 2 {
+		return false
+	}
+	figure, err := strconv.ParseFloat(groups[1], 64)
+	return err == nil && figure >= bound.minimum && figure <= bound.maximum
 }
 
 // ExpectFailure returns the mark for an assertion that always fails with a message that matches pattern, because of the open bug bugID.
@@ -49,7 +78,7 @@ func ExpectIntermittentFailure(t *testing.T, bugID, pattern string) *Mark {
 
 // BindSubtest returns the mark for the subtest t. A match in any subtest satisfies ExpectFailure.
 func (mark *Mark) BindSubtest(t *testing.T) *Mark {
-	return &Mark{TB: t, bugID: mark.bugID, pattern: mark.pattern, hasMatched: mark.hasMatched}
+	return &Mark{TB: t, bugID: mark.bugID, pattern: mark.pattern, hasMatched: mark.hasMatched, bound: mark.bound}
 }
 
 // Error is Errorf with default formats.
@@ -64,6 +93,10 @@ func (mark *Mark) Errorf(format string, arguments ...any) {
 	message := fmt.Sprintf(format, arguments...)
 	if mark.pattern == nil || !mark.pattern.MatchString(message) {
 		mark.TB.Error(message)
+		return
+	}
+	if bound := mark.bound; bound != nil && !bound.containsFigure(mark.pattern.FindStringSubmatch(message)) {
+		mark.TB.Errorf("%s; bug %s excuses only a figure from %v to %v", message, mark.bugID, bound.minimum, bound.maximum)
 		return
 	}
 	mark.hasMatched.Store(true)

@@ -14,7 +14,7 @@ const caseVariable = "MESHRELAY_TEST_KNOWN_BUG_CASE"
 
 func runMarkedTest(t *testing.T, mark string, steps []string) {
 	marks := map[string]func(*testing.T, string, string) *knownbug.Mark{"always": knownbug.ExpectFailure, "intermittent": knownbug.ExpectIntermittentFailure}
-	bug := marks[mark](t, "X1", "^message of the bug")
+	bug := marks[mark](t, "X1", `^message of the bug(?: is (\S+))?`)
 	for _, step := range steps {
 		switch step {
 		case "error":
@@ -33,6 +33,12 @@ func runMarkedTest(t *testing.T, mark string, steps []string) {
 			panic("message of the bug")
 		case "skip":
 			t.Skip("other message")
+		case "minimum":
+			bug.WithMinimum(0.5)
+		case "maximum":
+			bug.WithMaximum(0.5)
+		default:
+			t.Run("figure", func(t *testing.T) { bug.BindSubtest(t).Errorf("message of the bug is %s", step) })
 		}
 	}
 }
@@ -55,6 +61,12 @@ func TestMarkDecidesTheResult(t *testing.T) {
 		{"always error other-fatal", "", "FAIL", "other message"},
 		{"always error unmarked", "", "FAIL", "message of the bug"},
 		{"always error panic", "", "FAIL", "panic: message of the bug"},
+		{"always minimum 0.5", "", "PASS", "is 0.5"},
+		{"always minimum 0.9 0.49", "", "FAIL", "is 0.49; bug X1 excuses only a figure from 0.5"},
+		{"always minimum NaN", "", "FAIL", "excuses only"},
+		{"always minimum error", "", "FAIL", "excuses only"},
+		{"always maximum 0.5", "", "PASS", "is 0.5"},
+		{"always maximum 3", "", "FAIL", "excuses only"},
 		{"intermittent error", "", "PASS", "message of the bug"},
 		{"intermittent", "", "PASS", ""},
 		{"intermittent other", "", "FAIL", "other message"},

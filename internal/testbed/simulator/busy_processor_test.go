@@ -33,7 +33,7 @@ func TestSaturatedCellShedsSingleFeedsAndKeepsTheMesh(t *testing.T) {
 
 func TestShortPreemptionsOfAllNodesCostLittle(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.ExpectFailure(t, "n-processor1", "^main_on_time")
+	bug := knownbug.ExpectFailure(t, "n-processor1", `^main_on_time is (\S+),`).WithMinimum(0.93)
 	options := newOptions(parseScenario(t, pagesWithProxies))
 	options.Preemptions = map[link.Role]simulator.Preemption{
 		link.Server:   {RunTime: 40 * time.Millisecond, WaitTime: 15 * time.Millisecond},

@@ -86,7 +86,7 @@ events:`+formatServerEvents(0, 3, "at: 1s, for: 1500ms, action: pause_server"), 
 // The runs end during the burst, so the cap of the whole meeting does not apply to them.
 func TestOpeningBehindAReverseProxyGivesAsMuchAudioAsWithPacedHandshakes(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.ExpectFailure(t, "n-processor3", "^audio_on_time behind")
+	bug := knownbug.ExpectFailure(t, "n-processor3", `^audio_on_time behind a reverse proxy is (\S+),`).WithMinimum(0.06)
 	simulateOpening := func(hasReverseProxy bool) checker.Figure {
 		options := newOptions(parseScenario(t, `warmup: 1s
 duration: 6s

@@ -68,7 +68,7 @@ func TestGroupsThatShareACellKeepSeparateTrees(t *testing.T) {
 
 func TestFailbackMovesNoLink(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.ExpectFailure(t, "n-move1", "links were opened|^main_on_time")
+	bug := knownbug.ExpectFailure(t, "n-move1", `^(\d+) links were opened`).WithMaximum(20)
 	result, counts := simulateFailback(t)
 	if moveCount := counts["backup server promoted"]; moveCount < failbackPageCount/3 {
 		t.Errorf("%d pages moved, expected at least %d", moveCount, failbackPageCount/3)
@@ -76,7 +76,8 @@ func TestFailbackMovesNoLink(t *testing.T) {
 	if dialCount := counts["supplier dialed"]; dialCount > 0 {
 		bug.Errorf("%d links were opened, expected none", dialCount)
 	}
-	checkAtLeast(bug, "main_on_time from the failback", getMean(result, 12, 22, getMainShare), 0.9999)
+	videoBug := knownbug.ExpectFailure(t, "n-move1", `^main_on_time from the failback is (\S+),`).WithMinimum(0.95)
+	checkAtLeast(videoBug, "main_on_time from the failback", getMean(result, 12, 22, getMainShare), 0.9999)
 }
 
 func TestReturnOfARegionMovesEachPageOnceAndEndsAllTrafficToItsFallbackRegion(t *testing.T) {
@@ -93,7 +94,7 @@ func TestReturnOfARegionMovesEachPageOnceAndEndsAllTrafficToItsFallbackRegion(t 
 
 func TestReturnOfARegionMovesNoLink(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.ExpectFailure(t, "n-move1", "links were opened")
+	bug := knownbug.ExpectFailure(t, "n-move1", `^(\d+) links were opened`).WithMaximum(60)
 	if _, counts := simulateReturn(t); counts["supplier dialed"] > 0 {
 		bug.Errorf("%d links were opened, expected none", counts["supplier dialed"])
 	}

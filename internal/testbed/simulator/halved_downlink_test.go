@@ -12,5 +12,5 @@ func TestDownlinkOnTCPThatNarrowsBehindAShallowQueueKeepsAudio(t *testing.T) {
 		"attendees: 24, speakers: 2", "attendees: 4, speakers: 1", "duration: 20s", "duration: 10s",
 		"loss: 0.2%, queue: 60ms, nat: cone", "loss: 0%, queue: 20ms, nat: udp_blocked")
 	checkAtLeast(t, "audio_on_time on UDP", result.Classes["fibre"].AudioOnTime, 0.99)
-	checkAtLeast(knownbug.ExpectFailure(t, "n-delivery9", `on TCP is 0\.[89]`), "audio_on_time on TCP", result.Classes["subject"].AudioOnTime, 0.99)
+	checkAtLeast(knownbug.ExpectFailure(t, "n-delivery9", `on TCP is (\S+),`).WithMinimum(0.8), "audio_on_time on TCP", result.Classes["subject"].AudioOnTime, 0.99)
 }

@@ -12,7 +12,7 @@ import (
 // The cell reads its input in order, so a request for audio waits behind the requests for video that precede it.
 func TestSaturatedCellAnswersRequestsForAudioBeforeVideo(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.ExpectFailure(t, "n-processor2", "^rescue_priority")
+	bug := knownbug.ExpectFailure(t, "n-processor2", `^rescue_priority count is (\d+),`).WithMaximum(40)
 	source := parseScenario(t, strings.Replace(pagesWithProxies, "duration: 8s", "duration: 3s", 1)+`
 events: [{at: 0s, action: leave, select: {share: 20%, order: top_uploaders}, silent: true}]`)
 	options := newOptions(source)
@@ -25,7 +25,7 @@ events: [{at: 0s, action: leave, select: {share: 20%, order: top_uploaders}, sil
 // Copies for single members earn the least, so the ration sends them last.
 func TestPagesOnTCPRegainThePictureWithTheOthersAfterAPause(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.ExpectFailure(t, "n-ration1", "^picture_on_time of proxy")
+	bug := knownbug.ExpectFailure(t, "n-ration1", `^picture_on_time of proxy is (\S+) below`).WithMaximum(0.6)
 	source := parseScenario(t, strings.NewReplacer("warmup: 12s", "warmup: 16s", "attendees: 250", "attendees: 400").Replace(pagesWithProxies)+
 		"\nevents:"+formatServerEvents(0, 2, "at: 1s, for: 1500ms, action: pause_server"))
 	classes := runSimulation(t, newOptions(source)).Result.Classes

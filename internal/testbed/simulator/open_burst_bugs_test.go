@@ -9,12 +9,13 @@ import (
 // The proxy answers each handshake before a server can refuse it, and a page without an answer dials further servers.
 func TestHandshakesOfABurstOfPagesBehindAReverseProxyKeepTheCap(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.ExpectFailure(t, "n-processor3", "^a window exceeds the cap")
+	bug := knownbug.ExpectFailure(t, "n-processor3", `^(\d+) windows exceed the cap`).WithMaximum(25)
 	options := newOptions(loadLargePageBurst(t))
 	options.HasReverseProxy = true
-	for _, example := range runSimulation(t, options).Result.Examples["egress_cap"] {
+	result := runSimulation(t, options).Result
+	for _, example := range result.Examples["egress_cap"] {
 		if example.Node != "meeting" {
-			bug.Errorf("a window exceeds the cap: %+v", example)
+			bug.Errorf("%d windows exceed the cap, expected none: %+v", result.Violations["egress_cap"], example)
 		}
 	}
 }
@@ -22,7 +23,7 @@ func TestHandshakesOfABurstOfPagesBehindAReverseProxyKeepTheCap(t *testing.T) {
 // The region's credit is not yet ample, so the failed server takes the advanced floor of the two others along.
 func TestSmallFirewalledOfficesKeepTheirAudioThroughAnEarlyFailover(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.ExpectFailure(t, "M1", "^audio_on_time from 1 s after the failure")
+	bug := knownbug.ExpectFailure(t, "M1", `^audio_on_time from 1 s after the failure is (\S+),`).WithMinimum(0.75)
 	result := runSimulation(t, newOptions(parseScenario(t, `warmup: 11s
 duration: 7s
 browser_share: 100%

@@ -27,7 +27,7 @@ events:
   - {at: 1s, action: degrade, select: {share: 8%, order: top_uploaders}, for: 20s, uplink: 800kbps, queue: 800ms}
   - {at: 8s, action: degrade, select: {share: 6%, order: top_uploaders}, for: 20s, uplink: 800kbps, queue: 800ms}`))
 	checkAtLeast(t, "audio_on_time", result.Total.AudioOnTime, 0.95)
-	checkAtLeast(knownbug.ExpectFailure(t, "n-cascade1", `^picture_on_time is 0\.[5-9]`), "picture_on_time", result.Total.PictureOnTime, 0.95)
+	checkAtLeast(knownbug.ExpectFailure(t, "n-cascade1", `^picture_on_time is (\S+),`).WithMinimum(0.6), "picture_on_time", result.Total.PictureOnTime, 0.95)
 }
 
 func TestRegionOfPagesKeepsItsAudioAtTheStartOfAThrottle(t *testing.T) {
@@ -35,7 +35,7 @@ func TestRegionOfPagesKeepsItsAudioAtTheStartOfAThrottle(t *testing.T) {
 	source := parsePageScenario(t, "duration: 4s\nevents: [{at: 0s, action: degrade, select: {region: east}, for: 7s, downlink: 400kbps}]")
 	source.Regions[0].AttendeeCount, source.Warmup = 150, 10*time.Second
 	result := simulateWithoutViolation(t, source)
-	checkAtLeast(knownbug.ExpectFailure(t, "n-throttle1", `^audio_on_time is 0\.[3-9]`), "audio_on_time", result.Total.AudioOnTime, 0.99)
+	checkAtLeast(knownbug.ExpectFailure(t, "n-throttle1", `^audio_on_time is (\S+),`).WithMinimum(0.8), "audio_on_time", result.Total.AudioOnTime, 0.99)
 }
 
 func TestLargeOfficeOnANarrowLineKeepsItsAudioWhenItsRelaysLeave(t *testing.T) {
@@ -43,7 +43,7 @@ func TestLargeOfficeOnANarrowLineKeepsItsAudioWhenItsRelaysLeave(t *testing.T) {
 	source := newCrowdedOffice(t, 400)
 	source.Duration = 5 * time.Second
 	result := simulateWithoutViolation(t, source)
-	checkAtLeast(knownbug.ExpectFailure(t, "U12", `^audio_on_time is 0\.[3-9]`), "audio_on_time", result.Total.AudioOnTime, 0.99)
+	checkAtLeast(knownbug.ExpectFailure(t, "U12", `^audio_on_time is (\S+),`).WithMinimum(0.85), "audio_on_time", result.Total.AudioOnTime, 0.99)
 }
 
 // The groups move back from 17 s to 22 s, and meanwhile the two regions divide a floor that the audience needs.
@@ -54,6 +54,7 @@ func TestAttendeesOnTCPKeepTheirVideoWhenTheirRegionReturns(t *testing.T) {
 		source := parseScenario(t, settings+regionTestSettings+fallbackRegions+"duration: 26s\nevents:"+formatServerEvents(0, 3, "at: 1s, for: 5s, action: kill_server"))
 		source.AccessClasses[0].NAT, source.Regions[0].AttendeeCount, source.Regions[1].AttendeeCount, source.Regions[2].AttendeeCount = scenario.NATUDPBlocked, 6, 0, 0
 		result := simulateWithoutViolation(t, source)
+		checkAtLeast(t, "main_on_time of the whole return", getMeanOfEast(result, 17, 26, getMainShare), 0.35)
 		lowest := getMeanOfEast(result, 12, 17, getMainShare) - 0.1
 		for second := 17; second < 26; second++ {
 			checkAtLeast(bug.BindSubtest(t), "main_on_time in the return", getMeanOfEast(result, second, second+1, getMainShare), lowest)
@@ -64,7 +65,7 @@ func TestAttendeesOnTCPKeepTheirVideoWhenTheirRegionReturns(t *testing.T) {
 // About a tenth of the seeds show it.
 func TestOfficeWithoutOutsideUDPKeepsAllAudioWhenItsRelayIsLost(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.ExpectFailure(t, "n-office10", `^audio_on_time is 0\.999`)
+	bug := knownbug.ExpectFailure(t, "n-office10", `^audio_on_time is (\S+),`).WithMinimum(0.999)
 	for _, testCase := range []struct {
 		seed       uint64
 		relayCount int

@@ -31,7 +31,7 @@ func addPageStalls(options *simulator.Options, start, end time.Duration) {
 // A stalled relay interrupts its subtree, and the floor pays for only a part of those rescues.
 func TestRunningPagesHaveAudioWhileOthersStallAtGoLive(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.ExpectFailure(t, "n-golive1", `^audio_on_time from 1 s after Go live is 0\.[78]`)
+	bug := knownbug.ExpectFailure(t, "n-golive1", `^audio_on_time from 1 s after Go live is (\S+),`).WithMinimum(0.7)
 	source := parseScenario(t, `warmup: 14s
 duration: 4s
 go_live_at: 0s
@@ -51,7 +51,7 @@ access_classes:
 // Only the floor pays for handshakes and admissions until the first cohort's credit counts.
 func TestBurstIntoAnEmptyRegionHasAudioWithinFourSeconds(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.ExpectFailure(t, "M5", `^audio_on_time 4 s after the last join is 0\.[2-8]`)
+	bug := knownbug.ExpectFailure(t, "M5", `^audio_on_time 4 s after the last join is (\S+),`).WithMinimum(0.2)
 	source := loadScenario(t, "testdata/page_burst.yaml", 1, simulator.Overrides{Duration: 6 * time.Second})
 	source.GoLiveAt = nil
 	timeline := runSimulation(t, newOptions(source)).Result.TotalTimeline
@@ -61,7 +61,7 @@ func TestBurstIntoAnEmptyRegionHasAudioWithinFourSeconds(t *testing.T) {
 // Only a connection from the address of a silent attendee passes the queue of handshakes.
 func TestPagesWhoseAddressChangesInABurstPassTheQueueOfHandshakes(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.ExpectFailure(t, "n-overload2", `^audio_on_time of proxy is 0\.[3-6]`)
+	bug := knownbug.ExpectFailure(t, "n-overload2", `^audio_on_time of proxy is (\S+),`).WithMinimum(0.3)
 	const presentCount, maxLostSeconds, measuredSeconds = 24, 3, 9.0
 	changeAddresses := func(options *simulator.Options) {
 		options.Faults = []simulator.Fault{{At: options.Plan.Scenario.Warmup + 3*time.Second, Apply: func(simulation *simulator.Simulation) {

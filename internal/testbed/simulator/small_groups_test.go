@@ -17,5 +17,10 @@ backbone: {default: {delay: 40ms}}
 access_classes: [{name: fibre, share: 100%, uplink: 50Mbps, downlink: 100Mbps, delay: 4ms, nat: cone}]
 churn: {per_minute: 0}`))
 	options.Settings.Cells.MaxGroupSize = 10
-	checkAtLeast(bug, "main_on_time", runSimulation(t, options).Result.Total.MainOnTime, 0.99)
+	total := runSimulation(t, options).Result.Total
+	checkAtLeast(bug, "main_on_time", total.MainOnTime, 0.99)
+	// Main video can be absent, so the lower levels bound the bug.
+	checkAtLeast(t, "audio_on_time", total.AudioOnTime, 0.999)
+	checkAtLeast(t, "picture_on_time", total.PictureOnTime, 0.99)
+	checkAtLeast(t, "thumbnail_on_time", total.ThumbnailOnTime, 0.75)
 }

@@ -12,7 +12,7 @@ import (
 // The floor carries the audio of all, but the guests get at least 30% of it.
 func TestFewGuestsOfTheFallbackRegionLeaveTheOthersTheirAudio(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.ExpectFailure(t, "n-split1", `^audio_on_time from 6 s after the split is 0\.[6-9]`)
+	bug := knownbug.ExpectFailure(t, "n-split1", `^audio_on_time from 6 s after the split is (\S+),`).WithMinimum(0.6)
 	const guestCount, splitDuration = 6, 13 * time.Second
 	source := parseScenario(t, settledFallbackSettings+"duration: 14s\n")
 	source.Regions[0].AttendeeCount, source.Regions[0].SpeakerCount, source.AccessClasses[0].IsReceiveOnly = 150, 1, true

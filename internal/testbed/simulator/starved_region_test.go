@@ -9,7 +9,7 @@ import (
 // Thumbnails for all take 95% of these uplinks, so the server feeds the rest with what rescues leave.
 func TestRegionOfWeakUplinksPlaysMostThumbnails(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.ExpectFailure(t, "n-starved1", "^thumbnail_on_time")
+	bug := knownbug.ExpectFailure(t, "n-starved1", `^thumbnail_on_time is (\S+),`).WithMinimum(0.35)
 	result := simulateWithoutViolation(t, parseScenario(t, `warmup: 25s
 duration: 8s
 regions: [{name: east, attendees: 400, speakers: 1, servers: 3, diameter: 25ms}, {name: west, attendees: 0, speakers: 5, servers: 2, diameter: 25ms}]

@@ -28,7 +28,7 @@ func checkNoProblem(t testing.TB, meeting *workload.Workload, kind string) {
 
 func TestFloorCarriesTheAudioThatIsDueOnTCP(t *testing.T) {
 	t.Parallel()
-	checkNoProblem(knownbug.ExpectFailure(t, "U7", "^audio_stall"), newSmallWorkload(220, newHomes(1, "udp_blocked", 1e6)), "audio_stall")
+	checkNoProblem(knownbug.ExpectFailure(t, "U7", `^audio_stall: .* played (\S+)% of the audio`).WithMinimum(72), newSmallWorkload(220, newHomes(1, "udp_blocked", 1e6)), "audio_stall")
 }
 
 // The condition is in docs/reference/promises.md.
@@ -68,7 +68,7 @@ func TestLargeMeetingWhoseUplinksCarryOnlyAudioKeepsTheCap(t *testing.T) {
 }
 
 func TestAudioBeyondTheFloorOutlastsADownlinkOutage(t *testing.T) {
-	checkNoProblem(knownbug.ExpectFailure(t, "U8", "^audio_stall"), workload.DrawWithAgents(43), "audio_stall")
+	checkNoProblem(knownbug.ExpectFailure(t, "U8", `^audio_stall: (\d+) times`).WithMaximum(10), workload.DrawWithAgents(43), "audio_stall")
 }
 
 func TestLargeMeetingOfAudioWithHalfBehindSymmetricNATsKeepsTheCap(t *testing.T) {

@@ -25,7 +25,7 @@ func TestSmallMeetingOnWeakNetworksKeepsItsAudio(t *testing.T) {
 	if outcome.Result.CountViolations() != stallCount {
 		t.Errorf("the violations are %v, expected none", outcome.Result.Violations)
 	}
-	if bug := knownbug.ExpectFailure(t, "n-weak1", "^audio_stall is [1-7],"); stallCount > 0 {
+	if bug := knownbug.ExpectFailure(t, "n-weak1", `^audio_stall is (\d+),`).WithMaximum(7); stallCount > 0 {
 		bug.Errorf("audio_stall is %d, expected 0", stallCount)
 	}
 }

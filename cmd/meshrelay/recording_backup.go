@@ -9,6 +9,7 @@ import (
 	"example.com/meshrelay/internal/app/archive"
 	"example.com/meshrelay/internal/app/config"
 	"example.com/meshrelay/internal/app/daemon"
+	"example.com/meshrelay/internal/protocol/control"
 )
 
 type recordingBackupCommand struct {
@@ -39,6 +40,8 @@ type recordingRestoreCommand struct {
 	Config        string `required:"" type:"path" env:"MESHRELAY_SERVER_CONFIG" placeholder:"FILE" help:"The server.yaml of the stopped server. Its data directory must be new or empty."`
 	DataDirectory string `type:"path" env:"MESHRELAY_DATA_DIRECTORY" placeholder:"DIR" help:"Replaces the file's data_directory."`
 	From          string `required:"" type:"existingdir" placeholder:"DIR" help:"A backup of this server, or of another in its region."`
+	KeepReplays   bool   `help:"Leave the backup's replays published, also those that were withdrawn since."`
+	KeepRetention bool   `help:"Apply the backup's retention at the start, also if it was raised since."`
 }
 
 // Run fills the data directory, and then fails unless every recording in it is whole and sealed.
@@ -47,12 +50,19 @@ func (command *recordingRestoreCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	verdict, err := daemon.RestoreDataDirectory(ctx, loaded, command.From, printSealedMeeting)
+	var reset control.ScheduleReset
+	if !command.KeepReplays {
+		reset |= control.ResetReplays
+	}
+	if !command.KeepRetention {
+		reset |= control.ResetRetention
+	}
+	verdict, err := daemon.RestoreDataDirectory(ctx, loaded, command.From, reset, printSealedMeeting)
 	if err != nil {
 		return err
 	}
 	return reportCopy(verdict, fmt.Sprintf("Restored %s to %s. The server's account must own it. Start server %s, and repeat the ends of meetings, "+
-		"deletions, erasures, revocations, withdrawals of replays and changes of the retention since the backup.", command.From, loaded.DataDirectory, loaded.Name))
+		"deletions, erasures, revocations and removals of viewers since the backup.", command.From, loaded.DataDirectory, loaded.Name))
 }
 
 func reportCopy(verdict archive.Verdict, result string) error {

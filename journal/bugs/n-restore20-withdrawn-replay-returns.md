@@ -7,11 +7,13 @@ Neither the manual nor `restore` said so.
 
 **Cause.** The commands are in the installation's log, and the backup's copy lacks them.
 
-**Change.** `restore` names each published replay and each meeting that its retention would delete, and the steps list those commands.
+**First change.** `restore` only named each published replay and each meeting that its retention would delete. The restored disks are the same whether or not a withdrawal followed, so no server can tell.
 
-**Open.** The restored disks are the same whether or not a withdrawal followed, so no server can tell. Withdrawing every replay would hide it, at the price of every replay that a backup is meant to bring back:
-a withdrawal deletes the files. That was not built.
+**Fix.** The default is now the choice that can be undone. `restore` marks the installation's log. A server whose catch-up rests on that mark, and on no server that kept running, withdraws every replay and drops the
+retention before it serves or deletes anything. The mark travels in the heartbeat, so servers that start empty beside a restored one do the same. `--keep-replays` and `--keep-retention` omit it.
 
-**Cost.** None.
+Writing the withdrawals in `restore` itself was rejected: they would also apply beside a region that kept running and has the true state.
 
-**Test.** `TestRestoreNamesThePublishedReplaysAndTheMeetingsThatItsRetentionDeletes`. `TestRestoreKeepsAWithdrawalThatFollowedTheBackup` is marked.
+**Cost.** A replay that was never withdrawn is built again from the recording. Restoring one server while all others restart has the same effect, since a restarted disk does not prove its age.
+
+**Tests.** `TestRestoreKeepsAWithdrawalThatFollowedTheBackup` and `TestRestoreResetsReplaysAndRetentionUnlessAServerKeptRunning`.

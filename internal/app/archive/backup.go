@@ -27,6 +27,8 @@ type CopyOptions struct {
 	ExcludedDirectories []string
 	// IsRestore sets segment.Ledger.IsRestored for each meeting that can have gone on after Source was written.
 	IsRestore bool
+	// ScheduleReset is what the restored servers discard.
+	ScheduleReset control.ScheduleReset
 	// Siblings is what the other servers of the region had before the copy began. The zero value states nothing.
 	Siblings SiblingLogs
 	// WriteFile durably creates the copy of the file at path.
@@ -144,6 +146,9 @@ func (job *directoryCopy) copyFiles(ctx context.Context, fileType segment.FileTy
 		}
 		if data == nil || fileType == segment.LedgerFile || fileType == segment.TombstoneFile {
 			return nil
+		}
+		if job.IsRestore && path == control.InstallationFileName {
+			data = control.MarkRestoredSchedule(data, job.ScheduleReset)
 		}
 		return job.WriteFile(path, data)
 	})

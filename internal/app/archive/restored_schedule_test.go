@@ -37,4 +37,15 @@ func TestRestoreNamesThePublishedReplaysAndTheMeetingsThatItsRetentionDeletes(t 
 			}
 		}
 	}
+
+	options := archive.CopyOptions{
+		Source: files, IsRestore: true, ScheduleReset: control.ResetReplays | control.ResetRetention, WriteFile: func(string, []byte) error { return nil },
+	}
+	verdict, err := archive.CopyDirectory(t.Context(), options)
+	testutil.CheckNoError(t, err)
+	for text, expected := range map[string]bool{"retention of 30 days and keep all": true, "withdraw the replay of meeting public;": true, "delete meeting": false} {
+		if strings.Contains(strings.Join(verdict.Problems, "\n"), text) != expected {
+			t.Errorf("the problems are %q with a reset, expected them to contain %q: %t", verdict.Problems, text, expected)
+		}
+	}
 }

@@ -45,7 +45,9 @@ func BackUpDataDirectory(
 }
 
 // RestoreDataDirectory copies backupDirectory to the new or empty data directory of a stopped server. Both paths are absolute.
-func RestoreDataDirectory(ctx context.Context, loaded *config.LoadedServer, backupDirectory string, reportMeeting func(name string)) (archive.Verdict, error) {
+func RestoreDataDirectory(
+	ctx context.Context, loaded *config.LoadedServer, backupDirectory string, reset control.ScheduleReset, reportMeeting func(name string),
+) (archive.Verdict, error) {
 	identity, err := archive.ReadIdentity(os.DirFS(backupDirectory))
 	if err != nil {
 		return archive.Verdict{}, fmt.Errorf("%s has no valid identity, expected a backup that has finished: %w", backupDirectory, err)
@@ -54,7 +56,7 @@ func RestoreDataDirectory(ctx context.Context, loaded *config.LoadedServer, back
 		return archive.Verdict{}, fmt.Errorf("%s is a backup of server %s in region %s, expected one of region %s",
 			backupDirectory, identity.GetServerName(), identity.GetRegionName(), expected)
 	}
-	verdict, err := copyDataDirectory(ctx, backupDirectory, loaded.DataDirectory, archive.CopyOptions{IsRestore: true, ReportMeeting: reportMeeting})
+	verdict, err := copyDataDirectory(ctx, backupDirectory, loaded.DataDirectory, archive.CopyOptions{IsRestore: true, ScheduleReset: reset, ReportMeeting: reportMeeting})
 	if identity.GetDeploymentID() != segment.ComputeDeploymentID(&loaded.Deployment.Deployment) {
 		verdict.AddProblem(archive.Complete, "the backup has other keys than the deployment, so the server can refuse it; %s", adoptionHint)
 	}

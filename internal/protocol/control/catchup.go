@@ -87,6 +87,7 @@ func (replica *Replica) updateCatchUp(now clock.Instant) {
 	}
 	replica.chooseStartLive()
 	replica.finishRestore(now)
+	replica.resetRestoredSchedule(now)
 	replica.isCaughtUp = true
 	replica.handleChange(now)
 }

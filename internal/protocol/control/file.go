@@ -33,6 +33,8 @@ const (
 	startedLiveRecord
 	// fromBackupRecord is empty, and stands for File.isFromBackup.
 	fromBackupRecord
+	// scheduleResetRecord has File.scheduleReset in one byte.
+	scheduleResetRecord
 )
 
 var fileFormat = record.Format{Magic: "MRCT", Version: 2}
@@ -51,6 +53,8 @@ type File struct {
 	isProvisional bool
 	// isFromBackup is true from MarkRestoredFile until the server has caught up.
 	isFromBackup bool
+	// scheduleReset is set from MarkRestoredSchedule until the server has caught up.
+	scheduleReset ScheduleReset
 }
 
 // GetFileName returns the name of a meeting's log in a server's data directory.
@@ -80,6 +84,9 @@ func EncodeFile(file File) []byte {
 	}
 	if file.isFromBackup {
 		payloads = append(payloads, []byte{fromBackupRecord})
+	}
+	if file.scheduleReset != 0 {
+		payloads = append(payloads, []byte{scheduleResetRecord, byte(file.scheduleReset)})
 	}
 	return fileFormat.EncodeFile(payloads)
 }
@@ -135,6 +142,9 @@ func (file *File) addRecord(payload []byte) error {
 	case fromBackupRecord:
 		file.isFromBackup = true
 		return nil
+	case scheduleResetRecord:
+		file.scheduleReset = ScheduleReset(reader.ReadUint8())
+		return reader.GetError()
 	case entryRecord, committedEntryRecord:
 		entry, err := readEntry(&reader)
 		if err != nil {
@@ -144,7 +154,7 @@ func (file *File) addRecord(payload []byte) error {
 		file.committedIDs[entry.ID] = recordType == committedEntryRecord
 		return nil
 	default:
-		return fmt.Errorf("record type is %d, expected %d to %d", recordType, descriptionRecord, fromBackupRecord)
+		return fmt.Errorf("record type is %d, expected %d to %d", recordType, descriptionRecord, scheduleResetRecord)
 	}
 }
 

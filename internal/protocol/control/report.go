@@ -30,6 +30,9 @@ const (
 	startedLiveFlag
 	// fromBackupFlag is File.isFromBackup.
 	fromBackupFlag
+	// resetReplaysFlag and resetRetentionFlag are File.scheduleReset.
+	resetReplaysFlag
+	resetRetentionFlag
 )
 
 // Report is a replica's part of a heartbeat.
@@ -73,6 +76,8 @@ func (replica *Replica) getFlags(now clock.Instant) (flags uint16) {
 		!replica.isCaughtUp && replica.isStartLiveRestored,
 		replica.logs[meetingLog].storage.hasStartedLive,
 		replica.logs[meetingLog].storage.isFromBackup,
+		replica.logs[installationLog].storage.scheduleReset&ResetReplays != 0,
+		replica.logs[installationLog].storage.scheduleReset&ResetRetention != 0,
 	} {
 		if isSet {
 			flags |= 1 << index

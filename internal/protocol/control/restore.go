@@ -20,18 +20,24 @@ func MarkRestoredFile(data []byte) []byte {
 	return EncodeFile(file)
 }
 
+func (replica *Replica) hasMatchedPeer(flags uint16) bool {
+	return slices.ContainsFunc(replica.peers, func(other *peer) bool { return other.matchedFlags&flags != 0 })
+}
+
+// hasRunningSource reports whether the catch-up has merged the logs of a server that kept running, or has itself finished a restore.
+func (replica *Replica) hasRunningSource() bool {
+	return replica.isContinuous || replica.hasMatchedPeer(caughtUpFlag|continuousFlag)
+}
+
 // finishRestore precedes the end of the catch-up. If that rests on a backup, and on no server that kept running, a lost command
 // can have taken any speaker off air. So all go backstage.
 func (replica *Replica) finishRestore(now clock.Instant) {
 	log := replica.logs[meetingLog]
-	hasPeer := func(flags uint16) bool {
-		return slices.ContainsFunc(replica.peers, func(other *peer) bool { return other.matchedFlags&flags != 0 })
-	}
-	usesBackup := log.storage.isFromBackup || hasPeer(fromBackupFlag)
+	usesBackup := log.storage.isFromBackup || replica.hasMatchedPeer(fromBackupFlag)
 	if log.storage.isFromBackup {
 		log.storage.isFromBackup, log.storage.isDirty = false, true
 	}
-	if usesBackup && !replica.isContinuous && !hasPeer(caughtUpFlag|continuousFlag) && log.GetSnapshot("", replica.startsLive, nil).Phase == Live {
+	if usesBackup && !replica.hasRunningSource() && log.GetSnapshot("", replica.startsLive, nil).Phase == Live {
 		replica.env.Logger.Warn("the meeting was live in the restored backup, and later commands can be lost; check the console")
 		if replica.startsLive {
 			replica.revokeStartLive(now)

@@ -54,6 +54,7 @@ func (cluster *cluster) restoreAfter(lostAction control.Action) {
 	cluster.stop(cluster.servers...)
 	for _, server := range cluster.servers {
 		server.disk.RestoreSnapshot(backup)
+		server.markRestoredSchedule(control.ResetReplays | control.ResetRetention)
 		server.editFile(control.MarkRestoredFile)
 	}
 	cluster.start(cluster.servers...)

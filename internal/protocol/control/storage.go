@@ -43,8 +43,9 @@ type storage struct {
 	startsLive, isProvisional bool
 	// hasStartedLive is File.HasStartedLive. It never becomes false again.
 	hasStartedLive bool
-	// isFromBackup is that of File.
-	isFromBackup bool
+	// isFromBackup and scheduleReset are those of File.
+	isFromBackup  bool
+	scheduleReset ScheduleReset
 }
 
 func (replica *Replica) loadLog(log *replicatedLog) {
@@ -55,6 +56,9 @@ func (replica *Replica) loadLog(log *replicatedLog) {
 			file, err = ParseFile(result.Data)
 		}
 		log.mergeFile(file)
+		if !replica.isCaughtUp {
+			log.storage.scheduleReset = file.scheduleReset
+		}
 		if log == replica.logs[meetingLog] && !replica.isCaughtUp {
 			log.storage.startsLive, log.storage.isProvisional = file.StartsLive, file.isProvisional || file.Meeting == ""
 			log.storage.isFromBackup = file.isFromBackup
@@ -106,7 +110,7 @@ func (log *replicatedLog) countCommittedOnAirCommands() (count int) {
 }
 
 func (replica *Replica) getFile(log *replicatedLog) File {
-	file := File{Entries: copyEntries(log.entries), committedIDs: map[EntryID]bool{}}
+	file := File{Entries: copyEntries(log.entries), committedIDs: map[EntryID]bool{}, scheduleReset: log.storage.scheduleReset}
 	if log == replica.logs[meetingLog] {
 		file.Meeting, file.StartsLive, file.isProvisional = replica.config.Meeting, log.storage.startsLive, log.storage.isProvisional
 		file.HasStartedLive, file.isFromBackup = log.storage.hasStartedLive, log.storage.isFromBackup

@@ -300,7 +300,7 @@ func TestEventIsStoredWholeUnderFaults(t *testing.T) {
 	killProcesses(t, event.servers...)
 	for index, server := range event.cluster.Servers {
 		testutil.CheckNoError(t, os.RemoveAll(event.getDataDirectory(server.Name)))
-		runCommand(t, "", executable, "recording", "restore", "--config", config.GetServerConfigPath(event.directory, server.Name), "--from", backups[index/3*2])
+		runCommand(t, "", executable, "recording", "restore", "--config", config.GetServerConfigPath(event.directory, server.Name), "--from", backups[index/3*2], "--keep-replays")
 	}
 	event.startServers(0, 1, 2, 3, 4, 5)
 	event.waitForServers()

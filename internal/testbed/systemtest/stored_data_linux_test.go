@@ -141,7 +141,7 @@ func TestEveryKindOfStoredDataPassesThroughEveryOperation(t *testing.T) {
 	killProcesses(t, servers...)
 	for _, server := range cluster.Servers {
 		testutil.CheckNoError(t, os.RemoveAll(meeting.getDataDirectory(server.Name)))
-		runCommand(t, "", executable, "recording", "restore", "--config", config.GetServerConfigPath(meeting.directory, server.Name), "--from", backupDirectory)
+		runCommand(t, "", executable, "recording", "restore", "--config", config.GetServerConfigPath(meeting.directory, server.Name), "--from", backupDirectory, "--keep-replays")
 	}
 	startServers(t, meeting, cluster)
 	runCommand(t, "", executable, "recording", "export", "--meeting", "q1", "--no-mp4", "--out", t.TempDir(), operatorLink)

@@ -64,7 +64,7 @@ func TestVersion3FilesAndBackupOpenWhole(t *testing.T) {
 			for index := 1; isRestored && index <= 3; index++ {
 				server := fmt.Sprint("europe-", index)
 				testutil.CheckNoError(t, os.RemoveAll(files.getPath("deployment/servers/"+server+"/data")))
-				startProcess(t, nil, "recording", "restore", "--config", config.GetServerConfigPath(files.getPath("deployment"), server), "--from", files.getPath("backup")).
+				startProcess(t, nil, "recording", "restore", "--config", config.GetServerConfigPath(files.getPath("deployment"), server), "--from", files.getPath("backup"), "--keep-replays").
 					expectExit(t, 0, "all-hands is whole and sealed")
 			}
 			servers := files.startServers()
@@ -88,4 +88,20 @@ func TestVersion3FilesAndBackupOpenWhole(t *testing.T) {
 			checkNoLoggedErrors(t, servers)
 		})
 	}
+}
+
+func TestRestoreWithdrawsTheReplaysOfTheBackupByDefault(t *testing.T) {
+	t.Parallel()
+	files := copyReleasedFiles(t, "version3")
+	for index := 1; index <= 3; index++ {
+		server := fmt.Sprint("europe-", index)
+		testutil.CheckNoError(t, os.RemoveAll(files.getPath("deployment/servers/"+server+"/data")))
+		startProcess(t, nil, "recording", "restore", "--config", config.GetServerConfigPath(files.getPath("deployment"), server), "--from", files.getPath("backup")).
+			expectExit(t, 0, "withdraw the replay of meeting all-hands")
+	}
+	files.startServers()
+	testutil.WaitUntil(t, "no server has a file of the replay", func() bool {
+		paths, _ := filepath.Glob(files.getPath("deployment/servers/*/data/replays/*/programme.mp4")) // The pattern is valid.
+		return len(paths) == 0
+	})
 }

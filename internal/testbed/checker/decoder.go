@@ -6,6 +6,7 @@ import (
 
 	"example.com/meshrelay/internal/base/suite"
 	"example.com/meshrelay/internal/link/session"
+	"example.com/meshrelay/internal/protocol/media/stripe"
 	"example.com/meshrelay/internal/protocol/wire"
 )
 
@@ -26,6 +27,8 @@ type packetDecoder struct {
 	leases map[int32]*leaseState
 	// speakerSessions is keyed by a speaker with a fallback region and a server.
 	speakerSessions map[[2]Host]*sessionHistory
+	// secondPathSeeds is true for the attendees, by index, whose last Demand of manifests lacked stripe.Base.
+	secondPathSeeds map[int32]bool
 	// lastRequest is the latest packet of per-chunk requests that an attendee of the shard received.
 	lastRequest struct {
 		from, to        int32
@@ -34,7 +37,10 @@ type packetDecoder struct {
 }
 
 func newPacketDecoder(shard *Shard) *packetDecoder {
-	return &packetDecoder{shard: shard, servers: map[Host]*serverState{}, leases: map[int32]*leaseState{}, speakerSessions: map[[2]Host]*sessionHistory{}}
+	return &packetDecoder{
+		shard: shard, servers: map[Host]*serverState{}, leases: map[int32]*leaseState{}, speakerSessions: map[[2]Host]*sessionHistory{},
+		secondPathSeeds: map[int32]bool{},
+	}
 }
 
 // readPacket returns a reader without messages if packet is not a transport packet.
@@ -134,15 +140,20 @@ func (decoder *packetDecoder) decodePeerPacket(from, to Host, packet []byte) {
 func (decoder *packetDecoder) decodeEgressPacket(to Host, wireBytes int, packet []byte) {
 	second := decoder.shard.getCurrentSecond(to)
 	var mediaBytes [wire.CauseCount]int
-	var messageBytes int
+	var messageBytes, audioBytes int
+	hasStatus := false
 	reader := readPacket(packet)
 	for messageType, body, isPresent := reader.ReadMessage(); isPresent; messageType, body, isPresent = reader.ReadMessage() {
 		messageBytes += len(body)
 		if cause, isMedia := getCause(messageType, body); isMedia {
 			mediaBytes[cause] += len(body)
+			if messageType == wire.ManifestType && cause == wire.SeedCause && !decoder.secondPathSeeds[to.Index] {
+				audioBytes += len(body)
+			}
 		} else if messageType == wire.RefusalType {
 			second[rescueRefusals]++
 		}
+		hasStatus = hasStatus || messageType == wire.StatusType
 	}
 	remainingBytes := wireBytes
 	for cause, byteCount := range mediaBytes {
@@ -152,12 +163,36 @@ func (decoder *packetDecoder) decodeEgressPacket(to Host, wireBytes int, packet 
 		}
 	}
 	second[controlBytes] += int64(remainingBytes)
+	switch _, isTransport := session.PeekPlaintext(packet); {
+	case len(packet) == 0:
+		second[tcpBytes] += int64(wireBytes)
+	case !isTransport:
+		second[sessionlessBytes] += int64(wireBytes)
+	case audioBytes > 0:
+		second[primaryAudioBytes] += int64(wireBytes * audioBytes / messageBytes)
+	case hasStatus && remainingBytes == wireBytes:
+		second[statusBytes] += int64(wireBytes)
+	}
+}
+
+// trackAudioPath takes a packet that arrives at a server from an attendee.
+func (decoder *packetDecoder) trackAudioPath(from Host, packet []byte) {
+	reader := readPacket(packet)
+	for messageType, body, isPresent := reader.ReadMessage(); isPresent; messageType, body, isPresent = reader.ReadMessage() {
+		if messageType != wire.DemandType {
+			continue
+		}
+		if demand, err := wire.ParseDemand(body); err == nil && demand.Stripes&stripe.Manifests != 0 {
+			decoder.secondPathSeeds[from.Index] = !demand.Stripes.Contains(stripe.Base)
+		}
+	}
 }
 
 func (decoder *packetDecoder) decodeArrivedPacket(from, to Host, packet []byte) {
 	switch {
 	case from.Role == RoleAttendee && to.Role == RoleServer:
 		decoder.getServer(to).noteArrivedPacket(decoder.shard.getTime(), from, packet)
+		decoder.trackAudioPath(from, packet)
 	case from.Role == RoleServer && to.Role == RoleAttendee:
 		decoder.trackLeases(from, to, packet)
 		if decoder.shard.meeting.canChangeServingRegion(to) {

@@ -163,7 +163,7 @@
 // These need decoded messages, so only the simulator has them:
 //
 //   - egress_by_cause: egress_share split into seeds, rescues, leases, server_fed and control. TCP handshakes,
-//     acknowledgments and retransmissions count as control.
+//     acknowledgments and retransmissions count as control, and tcp is that part of it.
 //   - stale_request_share: Per-chunk requests to a neighbor that had left or lacked the chunk. After a refusal, all
 //     unanswered requests of that packet count.
 //   - max_starving_count: Most attendees that asked for a rescue or began a lease in one second.

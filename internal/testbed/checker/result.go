@@ -43,6 +43,8 @@ type EgressCauses struct {
 	Leases    Figure `json:"leases"`
 	ServerFed Figure `json:"server_fed"`
 	Control   Figure `json:"control"`
+	// TCP is the part of Control that is handshakes, acknowledgments and retransmissions.
+	TCP Figure `json:"tcp"`
 }
 
 // WorstAttendee is the attendee with the lowest share of frames on time.
@@ -138,6 +140,14 @@ type TimelinePoint struct {
 	StarvingCount   int64  `json:"starving_count"`
 	RefusalCount    int64  `json:"refusal_count"`
 	StaleRequests   int64  `json:"stale_request_count"`
+	// ControlBytes is the egress without media. It includes TCP's own bytes, the packets outside sessions (STUN, probe replies and
+	// session handshakes), and the packets that have a Status and no media.
+	ControlBytes     int64 `json:"control_bytes"`
+	TCPBytes         int64 `json:"tcp_bytes"`
+	SessionlessBytes int64 `json:"sessionless_bytes"`
+	StatusBytes      int64 `json:"status_bytes"`
+	// PrimaryAudioBytes is the manifests for seeds. In the simulator it omits those for seeds of only the second audio path.
+	PrimaryAudioBytes int64 `json:"primary_audio_bytes"`
 	// The numbers of frames owed.
 	AudioOwedCount     int64 `json:"audio_owed_count"`
 	MainOwedCount      int64 `json:"main_owed_count"`

@@ -50,6 +50,11 @@ const (
 	leaseBytes
 	serverFedBytes
 	controlBytes
+	// The next three are parts of controlBytes, and primaryAudioBytes is a part of seedBytes.
+	tcpBytes
+	sessionlessBytes
+	statusBytes
+	primaryAudioBytes
 	counterCount
 )
 

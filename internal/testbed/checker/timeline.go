@@ -38,7 +38,9 @@ func (audience *audience) buildTimeline(name string) []TimelinePoint {
 			SavedShare:      audience.getSavedShare(second, second+1),
 			EgressBytes:     sums[egressBytes], DeliveredBytes: sums[deliveredBytes], UploadBytes: sums[uploadBytes],
 			StarvingCount: sums[starvingAttendees], RefusalCount: sums[rescueRefusals], StaleRequests: sums[staleRequests],
-			AudioOwedCount: sums[audioOwed], MainOwedCount: sums[mainOwed], ThumbnailOwedCount: sums[thumbnailOwed],
+			ControlBytes: sums[controlBytes], TCPBytes: sums[tcpBytes], SessionlessBytes: sums[sessionlessBytes], StatusBytes: sums[statusBytes],
+			PrimaryAudioBytes: sums[primaryAudioBytes],
+			AudioOwedCount:    sums[audioOwed], MainOwedCount: sums[mainOwed], ThumbnailOwedCount: sums[thumbnailOwed],
 			CollateralAudioLoss: getRatio(sums[unstalledAudioMissed], sums[unstalledAudioOwed]), UnstalledAudioOwedCount: sums[unstalledAudioOwed],
 		}
 		if audience.region != scenario.Any && second >= audience.meeting.firstSecond {

@@ -114,11 +114,11 @@ func buildFigureTable(title string, scopes []scope, columns []column) table {
 }
 
 func buildCauseTable(scopes []scope) table {
-	rows := [][]string{{"", "seeds", "rescues", "leases", "server-fed", "control", "peer requests", "rescue requests", "refusals"}}
+	rows := [][]string{{"", "seeds", "rescues", "leases", "server-fed", "control", "of which TCP", "peer requests", "rescue requests", "refusals"}}
 	for _, current := range scopes {
 		if causes := current.figures.EgressByCause; causes != nil && !strings.HasPrefix(current.name, "class ") {
 			row := []string{current.name}
-			for _, share := range []checker.Figure{causes.Seeds, causes.Rescues, causes.Leases, causes.ServerFed, causes.Control} {
+			for _, share := range []checker.Figure{causes.Seeds, causes.Rescues, causes.Leases, causes.ServerFed, causes.Control, causes.TCP} {
 				row = append(row, formatFigure("egress_share", share))
 			}
 			for _, count := range []int64{current.figures.ChunkRequestCount, current.figures.RescueRequestCount, current.figures.RefusalCount} {

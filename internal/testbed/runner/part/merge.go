@@ -43,19 +43,19 @@ func Merge(paths []string) (*report.Report, error) {
 	}
 	summary := checker.NewSummary()
 	var problems []string
-	var workers []Statistics
+	var lags Lags
 	for _, part := range parts {
 		decoded, err := checker.DecodeSummary(bytes.NewReader(part.Summary))
 		if err != nil {
 			return nil, fmt.Errorf("read part of worker %d: %w", part.Statistics.Worker, err)
 		}
 		summary.Merge(decoded)
-		workers = append(workers, part.Statistics)
+		lags.Merge(&part.Lags)
 		for _, problem := range part.Problems {
 			problems = append(problems, fmt.Sprintf("worker %d: %s", part.Statistics.Worker, problem))
 		}
 	}
-	extra, lostShare := summarizeWorkers(workers)
+	extra, lostShare := summarizeWorkers(parts, &lags)
 	extra["warmup_s"], extra["duration_s"] = source.Warmup.Seconds(), source.Duration.Seconds()
 	if len(problems) > 0 {
 		extra["failures"] = slices.Clone(problems[:min(len(problems), maxListedCount)])
@@ -63,6 +63,7 @@ func Merge(paths []string) (*report.Report, error) {
 	if latest := slices.MaxFunc(parts, func(left, right *Part) int { return cmp.Compare(left.StartDelay, right.StartDelay) }); latest.StartDelay > maxStartDelay {
 		problems = slices.Insert(problems, 0, fmt.Sprintf("worker %d was ready %v after the start time, expected at most %v", latest.Statistics.Worker, latest.StartDelay.Round(time.Millisecond), maxStartDelay))
 	}
+	problems = append(lags.listProblems(), problems...)
 	evaluate := meeting.Evaluate
 	if missing := listMissingWorkers(parts); len(missing) > 0 {
 		evaluate = meeting.EvaluatePartial
@@ -119,29 +120,37 @@ func listMissingWorkers(parts []*Part) (missing []int) {
 	return missing
 }
 
-func getLateShare(worker Statistics) float64 {
-	return float64(worker.LateStageCount) / float64(max(worker.StageCount, 1))
+// workerFigures is a report's description of one worker.
+type workerFigures struct {
+	Statistics
+	LateShare  float64                   `json:"late_stage_share"`
+	StealShare float64                   `json:"steal_share"`
+	LagP99     map[string]checker.Figure `json:"lag_p99_ms"`
 }
 
-// summarizeWorkers returns the report's figures on the testbed itself.
-func summarizeWorkers(workers []Statistics) (extra map[string]any, lostShare float64) {
+// summarizeWorkers returns the report's figures on the testbed itself. lags is the sum over parts.
+func summarizeWorkers(parts []*Part, lags *Lags) (extra map[string]any, lostShare float64) {
 	var total Statistics
-	for _, worker := range workers {
+	var workers []workerFigures
+	for _, part := range parts {
+		worker := part.Statistics
 		total.CPUSeconds += worker.CPUSeconds
-		total.StageCount += worker.StageCount
-		total.LateStageCount += worker.LateStageCount
 		total.SentCount += worker.SentCount
 		total.ReceivedCount += worker.ReceivedCount
 		total.ClockErrorBound = max(total.ClockErrorBound, worker.ClockErrorBound)
+		workers = append(workers, workerFigures{worker, part.Lags.GetLateShare(ObservedLag), SumSamples(part.Samples).GetTimeShare(StealTime), part.Lags.getPercentiles(0.99)})
 	}
 	lostShare = float64(total.SentCount-total.ReceivedCount) / float64(max(total.SentCount, 1))
-	slices.SortStableFunc(workers, func(left, right Statistics) int { return cmp.Compare(getLateShare(right), getLateShare(left)) })
+	slices.SortStableFunc(workers, func(left, right workerFigures) int { return cmp.Compare(right.LateShare, left.LateShare) })
+	stageCount, _ := lags[ObservedLag].CountAbove(LateThreshold)
 	return map[string]any{
 		"worker_count":         len(workers),
 		"worker_cpu_seconds":   total.CPUSeconds,
 		"socket_packet_count":  total.SentCount,
 		"socket_loss_share":    lostShare,
-		"late_stage_share":     getLateShare(total),
+		"stage_count":          stageCount,
+		"late_stage_share":     lags.GetLateShare(ObservedLag),
+		"lag_p99_ms":           lags.getPercentiles(0.99),
 		"clock_error_bound_ms": total.ClockErrorBound,
 		"slowest_workers":      workers[:min(len(workers), maxListedCount)],
 	}, lostShare

@@ -54,6 +54,8 @@ func TestMergeMarksIncompleteRunsInvalid(t *testing.T) {
 		"workers are missing, among them [1": func(second *part.Part) { second.Statistics.Worker = 2 },
 		"real sockets lost 1.50%":            func(second *part.Part) { second.Statistics.ReceivedCount = 970 },
 		"worker 1 was ready 1s after":        func(second *part.Part) { second.StartDelay = time.Second },
+		"links of servers ran 11 ms late":    func(second *part.Part) { second.Lags.AddSample(part.ServerLag, 11*time.Millisecond) },
+		"other workers arrived 11 ms late":   func(second *part.Part) { second.Lags.AddSample(part.TransferLag, 11*time.Millisecond) },
 		"worker 1: the server ended":         func(second *part.Part) { second.Problems = []string{"the server ended"} },
 	} {
 		merged, err := part.Merge([]string{writeParts(t, change)})

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	formatVersion = 1
+	formatVersion = 2
 	fileExtension = ".part"
 	// maxPartBytes bounds a decompressed part. One worker with 40,000 attendees writes a few MB.
 	maxPartBytes = 1 << 30
@@ -32,6 +32,9 @@ type Part struct {
 	// Summary is an encoded checker.Summary.
 	Summary    []byte
 	Statistics Statistics
+	Lags       Lags
+	// Samples has the increase of the counters in each second of the run.
+	Samples []Sample
 	// Problems lists the failures of the worker and its servers. Each makes the run invalid.
 	Problems []string
 	// StartDelay is how long after the start time the worker was ready, or negative.
@@ -45,20 +48,12 @@ type Statistics struct {
 	ServerCount   int     `json:"server_count"`
 	CoreCount     int     `json:"core_count"`
 	CPUSeconds    float64 `json:"cpu_seconds"`
-	// StageCount counts the stages of packets in the link emulator, and LateStageCount those that ran
-	// more than LateThreshold after their time.
-	StageCount     int64   `json:"stage_count"`
-	LateStageCount int64   `json:"late_stage_count"`
-	MaxLag         float64 `json:"max_lag_ms"`
 	// SentCount and ReceivedCount count the packets that hosts exchanged over real sockets.
 	SentCount     int64 `json:"sent_packet_count"`
 	ReceivedCount int64 `json:"received_packet_count"`
 	// ClockErrorBound is the largest possible difference from the clock of worker 0.
 	ClockErrorBound float64 `json:"clock_error_bound_ms"`
 }
-
-// LateThreshold is the lag of the link emulator above which a stage counts as late.
-const LateThreshold = 10 * time.Millisecond
 
 // WriteFile stores the part in directory, under a name that is unique to its worker.
 func (part *Part) WriteFile(directory string) error {

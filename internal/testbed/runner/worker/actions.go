@@ -9,11 +9,8 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/testbed/link"
-	"example.com/meshrelay/internal/testbed/runner/part"
 	"example.com/meshrelay/internal/testbed/script"
 )
-
-const progressInterval = 10 * time.Second
 
 // runScript applies the plan's actions in real time until the end of the run.
 func (worker *worker) runScript(ctx context.Context) error {
@@ -33,29 +30,14 @@ func (worker *worker) runScript(ctx context.Context) error {
 			worker.noteProblem(errors.New("worker 0 answered no time request before the start, expected it to run with the same arguments"))
 		}
 	}
-	var previous part.Statistics
-	for progressTime := worker.clock.getTime().Truncate(progressInterval) + progressInterval; ; {
-		now := min(actions.GetNextTime(), progressTime, end)
+	for {
+		now := min(actions.GetNextTime(), end)
 		if err := worker.clock.waitUntil(ctx, now); err != nil || now == end {
 			return err
 		}
 		worker.uploadedBytes = nil
 		worker.applyActions(actions.Advance(now))
-		if now == progressTime {
-			previous, progressTime = worker.writeProgress(now, previous), now+progressInterval
-		}
 	}
-}
-
-func (worker *worker) writeProgress(now time.Duration, previous part.Statistics) part.Statistics {
-	worker.networkMutex.Lock()
-	current := worker.getStatistics()
-	worker.networkMutex.Unlock()
-	fmt.Fprintf(worker.Progress, "worker %d: %v of %v, %d attendees started, %.0f stages/s, %.1f cores, %.2f%% of stages over %v late\n",
-		worker.Index, now, worker.Plan.End, current.AttendeeCount,
-		float64(current.StageCount-previous.StageCount)/progressInterval.Seconds(), (current.CPUSeconds-previous.CPUSeconds)/progressInterval.Seconds(),
-		100*float64(current.LateStageCount-previous.LateStageCount)/float64(max(current.StageCount-previous.StageCount, 1)), part.LateThreshold)
-	return current
 }
 
 // getSentBytes implements script.Config.GetSentBytes. It stops the loops once for all attendees.
@@ -103,6 +85,7 @@ func (worker *worker) applyActions(actions []script.Action) {
 
 func (local *localHost) applyClientAction(action script.Action) {
 	loop, running := local.loop, local.client
+	local.advanceTime(loop.now)
 	if action.Kind == script.Start {
 		loop.worker.noteProblem(local.startClient(action.Host))
 		return

@@ -14,6 +14,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -47,6 +48,8 @@ type serverProcess struct {
 	tasks     chan func()
 	finished  chan struct{}
 
+	// usageMutex guards the changes of running and cpuTime, and their use by other goroutines.
+	usageMutex sync.Mutex
 	// running is nil while the server is down. isKilled is true if an action is the reason.
 	running  *processInstance
 	isKilled bool
@@ -64,8 +67,8 @@ type processInstance struct {
 
 func newServerProcess(worker *worker, id deployment.ServerID) (*serverProcess, error) {
 	server := worker.credentials.Deployment.GetServer(id)
-	// An event causes at most four actions on one server, and a run has three other tasks, so a loop never waits for the channel.
-	process := &serverProcess{worker: worker, id: id, name: server.Name, tasks: make(chan func(), 4*len(worker.Plan.Events)+3), finished: make(chan struct{})}
+	// An event causes at most four actions on one server, so a loop never waits for the channel.
+	process := &serverProcess{worker: worker, id: id, name: server.Name, tasks: make(chan func(), 4*len(worker.Plan.Events)+1), finished: make(chan struct{})}
 	var err error
 	for range maxPortAttemptCount {
 		if process.addresses, err = drawFreeAddresses(1 + len(server.CellAddresses)); err == nil {
@@ -215,7 +218,7 @@ func (process *serverProcess) startProgram() error {
 		return err
 	}
 	instance := &processInstance{command: command, exited: make(chan struct{})}
-	process.running = instance
+	process.setRunning(instance)
 	go func() {
 		defer close(instance.exited)
 		if _ = command.Wait(); !instance.isExitExpected.Load() {
@@ -231,12 +234,11 @@ func (process *serverProcess) killProgram() {
 	if instance == nil {
 		return
 	}
-	process.running = nil
+	process.setRunning(nil)
 	instance.isExitExpected.Store(true)
 	process.maxResidentBytes = max(process.maxResidentBytes, readPeakResidentBytes(instance.command.Process.Pid))
 	_ = instance.command.Process.Kill() // It fails only if the program has ended, which is noted already.
 	<-instance.exited
-	process.cpuTime += instance.command.ProcessState.UserTime() + instance.command.ProcessState.SystemTime()
 	if err := dropUnsyncedWrites(process.getDiskPath()); err != nil {
 		process.worker.noteProblem(fmt.Errorf("emulate the power loss of %s: %w", process.name, err))
 	}

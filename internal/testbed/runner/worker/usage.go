@@ -12,8 +12,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// readCPUTime returns the processor time of all of the server's programs so far.
+// readCPUTime returns the processor time of all of the server's programs so far. It is safe for concurrent use.
 func (process *serverProcess) readCPUTime() time.Duration {
+	process.usageMutex.Lock()
+	defer process.usageMutex.Unlock()
 	if process.running == nil {
 		return process.cpuTime
 	}
@@ -24,15 +26,22 @@ func (process *serverProcess) readCPUTime() time.Duration {
 	return process.cpuTime + time.Duration(reading.Nano())
 }
 
-// sampleCPUTimes makes each of the worker's servers read its processor time at the start and the end of the measured time.
+// setRunning replaces the running program, and keeps the processor time of the previous one.
+func (process *serverProcess) setRunning(instance *processInstance) {
+	cpuTime := process.readCPUTime()
+	process.usageMutex.Lock()
+	defer process.usageMutex.Unlock()
+	process.running, process.cpuTime = instance, cpuTime
+}
+
+// sampleCPUTimes reads the processor time of the worker's servers at the start and the end of the measured time.
 func (worker *worker) sampleCPUTimes(ctx context.Context) {
 	for _, at := range []time.Duration{worker.Plan.Scenario.Warmup, worker.Plan.End} {
 		if worker.clock.waitUntil(ctx, at) != nil {
 			return
 		}
 		for _, proxy := range worker.servers {
-			process := proxy.process
-			process.tasks <- func() { process.measuredCPUTime = process.readCPUTime() - process.measuredCPUTime }
+			proxy.process.measuredCPUTime = proxy.process.readCPUTime() - proxy.process.measuredCPUTime
 		}
 	}
 }

@@ -59,9 +59,9 @@ func startCore(options js.Value) any {
 	var jitterBuffer framefeed.JitterBuffer
 	players := make([]media.Player, frameHandlers.Length())
 	for index := range players {
-		handleFrame := frameHandlers.Index(index)
+		handlerIndex := frameHandlers.Index(index).Int()
 		players[index] = &framefeed.Feed{HandleFrame: func(frame framefeed.Frame) {
-			frame.SendToPage(handleFrame, host.Clock.ToPageTime(jitterBuffer.ScheduleFrame(host.Clock.Read(), &frame)))
+			frame.SendToPage(handlerIndex, host.Clock.ToPageTime(jitterBuffer.ScheduleFrame(host.Clock.Read(), &frame)))
 		}}
 	}
 	started.machine = speaker.New(host.Clock.Read(), env, speaker.Config{

@@ -46,7 +46,7 @@ func TestMeasurePage(t *testing.T) {
 	}
 	whepBrowser, serverFedBrowser, pageFedBrowser, relayBrowser := startBrowser(t), startBrowser(t), startBrowser(t), startBrowser(t)
 	direct, relay := joinMeeting(whepBrowser, "whep", "", withoutWebCodecs), joinMeeting(relayBrowser, "relay", "unlimited")
-	joinMeeting(serverFedBrowser, "server-fed", "server-only")
+	serverFed := joinMeeting(serverFedBrowser, "server-fed", "server-only")
 	receiver := joinMeeting(pageFedBrowser, "page-fed", "off")
 	receiver.waitForTrue(isFedByColleagues)
 
@@ -71,6 +71,10 @@ func TestMeasurePage(t *testing.T) {
 	}
 	captured, played := recordOnsets(publisher, direct)
 	checkDelays(t, captured, played)
+
+	serverFed.minimizeWindow()
+	hiddenCores, _ := measureCores(*measureDuration, serverFedBrowser)
+	t.Logf("hidden, the page fed by a server takes %.2f cores (%.2f of a visible one)", hiddenCores[0], hiddenCores[0]/cores[1])
 
 	audienceBrowser := startBrowser(t)
 	for index := range int(math.Ceil(minUploadRate/rate)) - 1 {

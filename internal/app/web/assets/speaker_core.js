@@ -1,7 +1,8 @@
 // Runs the speaker core, which is a WebAssembly module, in a dedicated worker. Times are those of getPageTime.
 
 import { checkCodecs } from "./frame_playback.js";
-import { loadModule, runModule, wrapFrameHandler } from "./peer_core.js";
+import { addFrameHandler } from "./module_bridge.js";
+import { loadModule, runModule } from "./peer_core.js";
 
 /**
  * @typedef {object} SpeakerCoreOptions
@@ -45,7 +46,7 @@ import { loadModule, runModule, wrapFrameHandler } from "./peer_core.js";
  * @returns {SpeakerCore}
  */
 export function startSpeakerCore(options) {
-  const frameHandlers = Array.from({ length: options.tileCount }, (_, tileIndex) => wrapFrameHandler((frame) => options.onFrame({ ...frame, tileIndex })));
+  const frameHandlers = Array.from({ length: options.tileCount }, (_, tileIndex) => addFrameHandler((frame) => options.onFrame({ ...frame, tileIndex })));
   const core = /** @type {any} */ (globalThis).startMeshrelaySpeaker({ ...options, frameHandlers });
   if (core instanceof Error) throw core;
   return core;

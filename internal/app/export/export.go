@@ -114,7 +114,7 @@ func WriteFiles(ctx context.Context, recording *archive.Archive, options Options
 }
 
 func (job *exportJob) writeFiles(recording *archive.Archive) (Summary, error) {
-	for _, path := range []string{job.getWorkPath(ChunksDirectory), job.getWorkPath(speakersDirectory), job.getPath(speakersDirectory)} {
+	for _, path := range []string{job.getWorkPath(ChunksDirectory), job.getWorkPath(speakersDirectory), job.getWorkPath(mixDirectory), job.getPath(speakersDirectory)} {
 		if err := durable.CreateDirectory(path, 0o750); err != nil {
 			return Summary{}, fmt.Errorf("create output directory: %w", err)
 		}
@@ -143,12 +143,12 @@ func (job *exportJob) writeFiles(recording *archive.Archive) (Summary, error) {
 		Files: []MediaFile{}, TextFiles: textFiles, Withheld: selection.Withheld, Title: job.options.Title, Chapters: selection.Chapters,
 	}
 	var voices []*MediaFile
-	for index, result := range results {
+	for _, result := range results {
 		if result == nil {
 			continue
 		}
 		summary.Files = append(summary.Files, *result)
-		if index > 0 && result.HasAudio && !selection.Files[index].IsThumbnail {
+		if result.HasAudio && result.splitter != nil {
 			voices = append(voices, result)
 		}
 	}

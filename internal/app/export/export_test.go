@@ -3,6 +3,7 @@ package export_test
 import (
 	"encoding/binary"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -226,8 +227,18 @@ func BenchmarkExportHour(b *testing.B) {
 		}
 		writer.flushNotes(second + time.Second)
 	}
+	b.Run("without-MP4", func(b *testing.B) { benchmarkExport(b, writer, payloadBytes, export.Options{}) })
+	b.Run("with-MP4", func(b *testing.B) {
+		benchmarkExport(b, writer, payloadBytes, export.Options{FFmpegPath: testutil.FindProgram(b, "ffmpeg")})
+	})
+}
+
+func benchmarkExport(b *testing.B, writer *directoryWriter, payloadBytes int, options export.Options) {
 	b.SetBytes(int64(payloadBytes))
 	for b.Loop() {
-		writer.exportFiles(export.Options{})
+		directory, _ := writer.exportFiles(options)
+		b.StopTimer()
+		testutil.CheckNoError(b, os.RemoveAll(directory))
+		b.StartTimer()
 	}
 }

@@ -22,10 +22,13 @@ type MediaFile struct {
 	SkippedFrameCount int `json:"skipped_frame_count"`
 
 	video videoTrack
+	// splitter is nil unless the file is a voice of the MP4.
+	splitter *voiceSplitter
 }
 
-// writeMediaFile returns nil if the file would be empty. The file gets its name once it is whole.
-func (job *exportJob) writeMediaFile(selected FileSelection, track *videoTrack, noteTime func(written time.Duration)) (*MediaFile, error) {
+// writeMediaFile writes the selection's file at index, and returns nil if it would be empty. The file gets its name once it is whole.
+func (job *exportJob) writeMediaFile(index int, track *videoTrack, noteTime func(written time.Duration)) (*MediaFile, error) {
+	selected := job.selection.Files[index]
 	video := newCursor(track.convertFrames(job.readTrack(selected.Video)))
 	audio := newCursor(fillAudioGaps(job.readTrack(selected.Audio), job.selection.Duration))
 	defer video.stopPull()
@@ -41,11 +44,18 @@ func (job *exportJob) writeMediaFile(selected FileSelection, track *videoTrack, 
 	if err != nil {
 		return nil, err
 	}
+	if job.options.FFmpegPath != "" && index > 0 && !selected.IsThumbnail {
+		result.splitter = &voiceSplitter{directory: job.getWorkPath(mixDirectory), voiceIndex: index}
+		defer result.splitter.finishTrack()
+	}
 	for err == nil && (video.hasHead || audio.hasHead) {
 		var next packet
 		if !video.hasHead || audio.isHeadBefore(video.head.time) {
 			next = audio.takeHead()
 			err = writer.WriteAudio(next.time, next.payload)
+			if result.splitter != nil {
+				result.splitter.addPacket(next)
+			}
 		} else {
 			next = video.takeHead()
 			err = writer.WriteVideo(next.time, next.payload, next.isKey)
@@ -78,7 +88,7 @@ func (job *exportJob) writeMediaFiles() ([]*MediaFile, error) {
 			}
 		}
 		defer noteTime(duration)
-		results[index], err = job.writeMediaFile(files[index], &tracks[index], noteTime)
+		results[index], err = job.writeMediaFile(index, &tracks[index], noteTime)
 		return err
 	})
 	for index, track := range tracks {

@@ -3,9 +3,11 @@ package export
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"fmt"
+	"io"
+	"os"
 	"os/exec"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -19,23 +21,24 @@ const MixedFileName = "programme.mp4"
 // copied if it has one size and no insets. Many MP4 players expect that, so any other is transcoded unless
 // isTranscodingDisabled. ffmpeg takes the title and the chapters from the programme.
 func getMixArguments(programme *MediaFile, voices []*MediaFile, insets []inset, isTranscodingDisabled bool) []string {
-	arguments := []string{"-nostdin", "-loglevel", "error", "-progress", "pipe:1", "-i", programme.Path}
-	var inputLabels strings.Builder
-	var names []string
-	for index, voice := range voices {
-		arguments = append(arguments, "-i", voice.Path)
-		fmt.Fprintf(&inputLabels, "[%d:a]", index+1)
-		if voice.SpeakerName != "" && !slices.Contains(names, voice.SpeakerName) {
-			names = append(names, voice.SpeakerName)
-		}
+	arguments, firstInsetIndex := []string{"-progress", "pipe:1", "-i", programme.Path}, 1
+	if len(voices) > 0 {
+		arguments = append(arguments, "-itsoffset", fmt.Sprintf("%.6f", -float64(aacFrameSampleCount)/sampleRate), "-i", workDirectory+"/"+mixedAudioName)
+		firstInsetIndex++
 	}
 	for _, camera := range insets {
 		arguments = append(arguments, "-i", camera.path)
 	}
+	var names []string
+	for _, voice := range voices {
+		if voice.SpeakerName != "" && !slices.Contains(names, voice.SpeakerName) {
+			names = append(names, voice.SpeakerName)
+		}
+	}
 	arguments = append(arguments, "-metadata", "artist="+strings.Join(names, ", "))
 	if len(voices) > 0 {
-		mix := fmt.Sprintf("%samix=inputs=%d:normalize=0,alimiter=level=0:latency=1[mix]", inputLabels.String(), len(voices))
-		arguments = append(arguments, "-filter_complex", mix, "-map", "[mix]", "-c:a", "aac", "-b:a", "128k")
+		// With the time base of ADTS, a chapter of over 76 s would overflow.
+		arguments = append(arguments, "-map", "1:a", "-c:a", "copy", "-time_base:a", fmt.Sprint("1:", sampleRate))
 	}
 	switch video := programme.video; {
 	case video.frameCount == 0:
@@ -44,41 +47,54 @@ func getMixArguments(programme *MediaFile, voices []*MediaFile, insets []inset, 
 	case video.hasOneSize && len(insets) == 0 || isTranscodingDisabled:
 		arguments = append(arguments, "-map", "0:v", "-c:v", "copy", "-tag:v", "avc3") // Parameter sets are in the samples.
 	default:
-		filter := buildPictureFilter((video.largest.Width+1)&^1, (video.largest.Height+1)&^1, insets, 1+len(voices))
+		filter := buildPictureFilter((video.largest.Width+1)&^1, (video.largest.Height+1)&^1, insets, firstInsetIndex)
 		arguments = append(arguments, "-filter_complex", filter, "-map", "[picture]", "-fps_mode", "vfr", "-enc_time_base:v", "1:1000",
 			"-c:v", "libx264", "-preset", "veryfast", "-pix_fmt", "yuv420p", "-force_key_frames", "source")
 	}
 	return append(arguments, "-movflags", "+faststart", workDirectory+"/"+MixedFileName)
 }
 
-// writeMixedFile runs ffmpeg.
-func (job *exportJob) writeMixedFile(programme *MediaFile, voices []*MediaFile, insets []inset) error {
-	command := exec.CommandContext(job.ctx, job.options.FFmpegPath, getMixArguments(programme, voices, insets, job.options.IsTranscodingDisabled)...)
-	command.Dir = job.options.OutputDirectory
-	var errorOutput bytes.Buffer
-	command.Stderr = &errorOutput
-	progress, err := command.StdoutPipe()
+// writeMixedFile writes MixedFileName. The sound and the final ffmpeg each count as half of MixingStage.
+func (job *exportJob) writeMixedFile(programme *MediaFile, voices []*MediaFile, insets []inset) (err error) {
+	if len(voices) > 0 {
+		err = job.writeMixedAudio(voices)
+	}
 	if err == nil {
-		err = command.Start()
+		err = job.muxMixedFile(getMixArguments(programme, voices, insets, job.options.IsTranscodingDisabled))
+	}
+	_ = os.RemoveAll(job.getWorkPath(mixDirectory)) // On a full disk, this makes room for the summary.
+	if err == nil {
+		err = checkWholeMP4(job.getWorkPath(MixedFileName))
 	}
 	if err != nil {
-		return fmt.Errorf("start ffmpeg: %w", err)
+		return fmt.Errorf("write %s with %s (the other files are complete): %w", MixedFileName, job.options.FFmpegPath, err)
 	}
-	for lines := bufio.NewScanner(progress); lines.Scan(); {
+	return job.publishFile(MixedFileName)
+}
+
+func (job *exportJob) muxMixedFile(arguments []string) error {
+	progress, output := io.Pipe()
+	go func() { output.CloseWithError(job.runFFmpeg(job.ctx, arguments, output)) }()
+	lines, duration := bufio.NewScanner(progress), job.selection.Duration
+	for lines.Scan() {
 		value, _ := strings.CutPrefix(lines.Text(), "out_time_us=")
 		if microseconds, err := strconv.ParseInt(value, 10, 64); err == nil {
-			job.reportProgress(MixingStage, int64(time.Duration(microseconds)*time.Microsecond), int64(job.selection.Duration))
+			job.reportProgress(MixingStage, int64(duration+time.Duration(microseconds)*time.Microsecond), 2*int64(duration))
 		}
 	}
-	if err = command.Wait(); err == nil {
-		err = checkWholeMP4(filepath.Join(job.options.OutputDirectory, workDirectory, MixedFileName))
-	}
-	if err != nil {
+	return lines.Err()
+}
+
+// runFFmpeg runs ffmpeg in the output directory.
+func (job *exportJob) runFFmpeg(ctx context.Context, arguments []string, output io.Writer) error {
+	command := exec.CommandContext(ctx, job.options.FFmpegPath, append([]string{"-nostdin", "-loglevel", "error"}, arguments...)...)
+	var errorOutput bytes.Buffer
+	command.Dir, command.Stdout, command.Stderr = job.options.OutputDirectory, output, &errorOutput
+	if err := command.Run(); err != nil {
 		const maxMessageBytes = 1000
 		message := bytes.TrimSpace(errorOutput.Bytes())
 		// A wrapped exec.ExitError would become this program's exit status.
-		return fmt.Errorf("write %s with %s (the other files are complete): %s: %s",
-			MixedFileName, job.options.FFmpegPath, err.Error(), message[max(len(message)-maxMessageBytes, 0):])
+		return fmt.Errorf("%s: %s", err.Error(), message[max(len(message)-maxMessageBytes, 0):])
 	}
-	return job.publishFile(MixedFileName)
+	return nil
 }

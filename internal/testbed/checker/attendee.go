@@ -65,8 +65,9 @@ type Attendee struct {
 	window    slotWindow
 	screen    screen
 	ownStalls ownStalls
-	// primary is known only from decoded packets.
-	primary primaryHistory
+	// primary and lastContact are known only from decoded packets.
+	primary     primaryHistory
+	lastContact serverContact
 	// owedFrom is the earliest capture time that is owed, and plan.Never during an exemption.
 	owedFrom time.Duration
 	// audioGap is the length of the current run of slots with missed audio, and audioGapStart the capture time of its first.
@@ -83,7 +84,7 @@ type Attendee struct {
 func (shard *Shard) AddAttendee(host Host, site int) *Attendee {
 	now := shard.getTime()
 	attendee := &Attendee{
-		shard: shard, sums: shard.getGroup(host), owedFrom: now + startDelay,
+		shard: shard, sums: shard.getGroup(host), owedFrom: now + startDelay, lastContact: serverContact{now, homeRegion},
 		record:    attendeeRecord{Host: host, Site: site, Stay: Period{now, plan.Never}, FirstAudio: plan.Never, FirstPicture: plan.Never},
 		positions: make([][media.KindCount]playoutPosition, len(shard.meeting.phases)),
 		window:    newSlotWindow(shard.meeting, host.Region, now),

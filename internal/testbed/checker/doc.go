@@ -79,8 +79,8 @@
 //     catches up from a sibling that has, or when all its siblings work.
 //   - off_air_played: Played frame that its speaker marked as off air, that was captured before going live or coming on
 //     stage, or that was captured after every server of the speaker's or the attendee's region had a command that takes
-//     it off air. With a fallback region, the attendee's region is that of its primary server, or both while that does not
-//     answer. The speaker's is where it sent the frame, if it had lost its own region and had not been told of the command.
+//     it off air. With a fallback region, the attendee's region is that of its primary server, or both for the first 10 s
+//     in which that does not answer. The speaker's is where it sent the frame, if it had lost its own region and had not been told of the command.
 //   - off_air_exported: Frame in a playable file that its speaker marked, or that was captured while an off-air command
 //     was in force. There is no tolerance, and a pending command counts unless every copy of it was lost.
 //   - on_air_not_exported: Saved, decodable frame that is in none of its speaker's files, although it was on air. Also

@@ -16,6 +16,10 @@ import (
 // maxAnswerDelay exceeds the round trip between an attendee and a server of its fallback region.
 const maxAnswerDelay = 400 * time.Millisecond
 
+// maxUnservedDuration is how long after its last contact an attendee can count as having no own server. It is the time within which
+// a removal also reaches an attendee without a server. From then on, the region of that contact counts again.
+const maxUnservedDuration = removalDelay
+
 // servingRegions is the set of regions that had a participant's own server for one frame: its home region, its fallback region, or both.
 type servingRegions uint8
 
@@ -68,6 +72,12 @@ type primaryHistory struct {
 	unconfirmed []servedSlot
 }
 
+// serverContact is the last packet from an attendee's primary while no ping was overdue, or else the attendee's start.
+type serverContact struct {
+	time   time.Duration
+	region servingRegions
+}
+
 type servedSlot struct {
 	key   servedKey
 	index int
@@ -79,10 +89,14 @@ func (history *primaryHistory) isOverdue(now time.Duration) bool {
 
 // getServingRegions returns both regions unless the attendee has had an own server in one of them from captureTime until now.
 func (history *primaryHistory) getServingRegions(now, captureTime time.Duration) servingRegions {
-	switch {
-	case history.contactStart > captureTime || history.isOverdue(now):
+	if history.contactStart > captureTime || history.isOverdue(now) {
 		return homeRegion | fallbackRegion
-	case history.isInFallbackRegion:
+	}
+	return history.getRegion()
+}
+
+func (history *primaryHistory) getRegion() servingRegions {
+	if history.isInFallbackRegion {
 		return fallbackRegion
 	}
 	return homeRegion
@@ -90,6 +104,10 @@ func (history *primaryHistory) getServingRegions(now, captureTime time.Duration)
 
 // noteServedFrame records a played frame under the regions that served the attendee since captureTime.
 func (attendee *Attendee) noteServedFrame(key airedKey, index int, captureTime time.Duration) {
+	if contact := attendee.lastContact; captureTime > contact.time+maxUnservedDuration {
+		addSlot(attendee.shard.summary.Served, servedKey{key, contact.region}, index)
+		return
+	}
 	slot := servedSlot{servedKey{key, attendee.primary.getServingRegions(attendee.shard.getTime(), captureTime)}, index}
 	attendee.primary.unconfirmed = append(attendee.primary.unconfirmed, slot)
 	if attendee.hasLeft || !attendee.shard.meeting.canChangeServingRegion(attendee.record.Host) {
@@ -148,7 +166,7 @@ func (decoder *packetDecoder) trackPrimaryAnswer(server, to Host, packet []byte)
 		}
 		history.contactStart = now
 	}
-	history.pingTime = 0
+	history.pingTime, attendee.lastContact = 0, serverContact{now, history.getRegion()}
 }
 
 func containsStatus(packet []byte) bool {

@@ -115,3 +115,30 @@ func TestAccessOutagePermitsTheFallbackRegionOnlyToItsAttendee(t *testing.T) {
 		})
 	}
 }
+
+// The attendee's server at home has the move backstage and stops answering, while the speaker airs through the fallback region.
+func TestSilentServerExcusesOffAirFramesForTenSeconds(t *testing.T) {
+	const backstageTime = offAirTime + time.Second
+	for silence, isLeak := range map[time.Duration]bool{9 * time.Second: false, 11 * time.Second: true} {
+		run := newPlan()
+		run.Scenario.Regions[0].FallbackRegion = new(1)
+		h := newCommandHistoryOfPlan(t, run, true)
+		h.isPlayed = isOnAirOrAt(backstageTime)
+		h.commands[offAirIndex].AppliedTimes[1] = plan.Never
+		h.shard.NoteAccessOutages(checker.AccessOutage{Period: checker.Period{End: run.End}, Role: checker.RoleSpeaker})
+		h.repeatTask(time.Second, run.End, time.Second/2, func() {
+			if h.sendMessages(h.viewer.host, eastServer, wire.Ping{IsToPrimary: true}); h.now <= backstageTime-silence {
+				h.sendMessages(eastServer, h.viewer.host, wire.Status{Layout: stripe.Layout{ThumbnailCount: 1, MainCount: 1}})
+			}
+		})
+		h.observeFrames(func(frame *sentFrame) {
+			if isAudioAt(frame, backstageTime) {
+				chunk := livechunk.Chunk{Chunk: media.Chunk{Stream: frame.Stream, Counter: frame.FirstCounter, Body: frame.bodies[0]}}
+				h.shard.NotePacketSent(getSpeakerHost(0), westServer, 100, sealPlaintext(livechunk.AppendChunk([]byte{speakerwire.ChunkType}, &chunk, 0)))
+			}
+		})
+		if count := h.evaluateCommands().Violations[checker.OffAirPlayed.String()]; (count > 0) != isLeak {
+			t.Errorf("after a silence of %v the count of %v is %d, expected a violation: %t", silence, checker.OffAirPlayed, count, isLeak)
+		}
+	}
+}

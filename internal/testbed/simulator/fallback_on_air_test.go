@@ -7,6 +7,7 @@ import (
 
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/testbed/checker"
+	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/plan"
 	"example.com/meshrelay/internal/testbed/simulator"
 )
@@ -60,5 +61,49 @@ func TestRemovedSpeakerDoesNotMoveToACutOffFallbackRegion(t *testing.T) {
 			}})
 			checkNoViolations(t, runSimulation(t, options).Result)
 		})
+	}
+}
+
+// simulateMuteAtSilentServers cuts all attendees off from east for 15 s, in which east gets a mute that west lacks. Every second attendee
+// reaches west only if reachesFallbackRegion is true.
+func simulateMuteAtSilentServers(t *testing.T, settings string, reachesFallbackRegion bool) *checker.Result {
+	t.Helper()
+	options := newCutOffFallbackOptions(t, settings, 12, 1)
+	run := options.Plan
+	options.HasCommands, options.AccessOutages = true, listAccessOutages(run, 16*time.Second, len(run.Attendees), 1)
+	options.SourceOutages = append(options.SourceOutages,
+		checker.SourceOutage{Period: checker.Period{Start: run.Scenario.Warmup, End: plan.Never}, Speaker: run.Speakers[0].ID, Region: 0})
+	addOutage(&options, 15*time.Second, func(simulation *simulator.Simulation, isActive bool) {
+		for index := range run.Attendees {
+			setHomeServersBlocked(simulation, run, index, isActive)
+			for server := range run.Scenario.Regions[1].ServerCount {
+				if isActive && !reachesFallbackRegion && index%2 == 1 {
+					simulation.GetNode(run.GetAttendeeHost(index)).GetHost().BlockPeer(run.GetServerHost(1, server))
+				}
+			}
+		}
+	})
+	options.Faults = append(options.Faults, simulator.Fault{At: run.Scenario.Warmup + 2*time.Second, Apply: func(simulation *simulator.Simulation) {
+		simulation.GetProducer().GiveCommand(run.GetServerHost(0, 0), simulator.Request{Kind: control.MuteSpeaker, Target: run.GetSpeakerHost(1)})
+	}})
+	return runSimulation(t, options).Result
+}
+
+func TestAttendeesWithSilentServersHaveAnotherWithinTenSeconds(t *testing.T) {
+	runForClientsAndSeeds(t, 1, func(t *testing.T, settings string) {
+		checkNoViolations(t, simulateMuteAtSilentServers(t, settings, true))
+	})
+}
+
+func TestAttendeesWithoutAnyServerPlayNoMutedAudioAfterTenSeconds(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.ExpectFailure(t, "n-outage11", `^attendees played (\d+) muted frames,`).WithMaximum(600)
+	result := simulateMuteAtSilentServers(t, "seed: 1\nbrowser_share: 0%\n", false)
+	frameCount := result.Violations[checker.OffAirPlayed.String()]
+	if result.CountViolations() != frameCount {
+		t.Errorf("the violations are %v, expected no others than %v", result.Violations, checker.OffAirPlayed)
+	}
+	if frameCount > 0 {
+		bug.Errorf("attendees played %d muted frames, expected 0", frameCount)
 	}
 }

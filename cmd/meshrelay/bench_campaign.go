@@ -4,9 +4,11 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
 	"os"
 	"regexp"
 	"runtime"
+	"slices"
 	"time"
 
 	"example.com/meshrelay/internal/protocol/settings"
@@ -42,10 +44,12 @@ func (command *benchCampaignCommand) Run(ctx context.Context, logger *slog.Logge
 		return command.replayTrial(ctx, options)
 	}
 	var trialCount, failureCount, extendedCount int
+	exemptions := exemptionTotals{}
 	start, nextProgress := time.Now(), campaignProgressInterval
 	err := campaign.Run(ctx, campaign.Config{
 		FirstSeed: command.FirstSeed, SeedCount: int(command.Seeds), WorkerCount: runtime.GOMAXPROCS(0), MaxFailureCount: int(command.MaxFailures), Kinds: command.Problems, Options: options,
 		ReportTrial: func(verdict *campaign.Verdict, failure *campaign.Failure) {
+			exemptions.addVerdict(verdict)
 			if verdict.WasExtended {
 				extendedCount++
 				fmt.Printf("seed %d needed more than 10 s to return to full quality\n", verdict.Seed)
@@ -64,6 +68,7 @@ func (command *benchCampaignCommand) Run(ctx context.Context, logger *slog.Logge
 			}
 		},
 	})
+	exemptions.printTotals()
 	fmt.Printf("%d trials passed and %d failed in %v on %d cores; %d needed more than 10 s to return to full quality\n",
 		trialCount-failureCount, failureCount, time.Since(start).Round(time.Second), runtime.GOMAXPROCS(0), extendedCount)
 	if err == nil && failureCount > 0 {
@@ -74,6 +79,26 @@ func (command *benchCampaignCommand) Run(ctx context.Context, logger *slog.Logge
 		return fmt.Errorf("%d trials needed more than 10 s to return to full quality, expected at most %d", extendedCount, limit)
 	}
 	return err
+}
+
+// exemptionTotals sums checker.Result.ExportExemptions over trials.
+type exemptionTotals map[string]struct{ frameCount, trialCount int64 }
+
+func (totals exemptionTotals) addVerdict(verdict *campaign.Verdict) {
+	if verdict.Result == nil {
+		return
+	}
+	for name, frameCount := range verdict.Result.ExportExemptions {
+		total := totals[name]
+		total.frameCount, total.trialCount = total.frameCount+frameCount, total.trialCount+1
+		totals[name] = total
+	}
+}
+
+func (totals exemptionTotals) printTotals() {
+	for _, name := range slices.Sorted(maps.Keys(totals)) {
+		fmt.Printf("exemption %s excused %d frames in %d trials from on_air_not_exported\n", name, totals[name].frameCount, totals[name].trialCount)
+	}
 }
 
 func (command *benchCampaignCommand) replayTrial(ctx context.Context, options simulator.Options) error {

@@ -31,11 +31,13 @@ type evaluation struct {
 	dueQualities [][][]due.ClassQuality
 	// usesFileTimes judges the programme's coverage by the export's times and not by capture times.
 	usesFileTimes bool
+	// exemptionCounts becomes Result.ExportExemptions.
+	exemptionCounts map[string]int64
 }
 
 // Evaluate returns the verdict on the merged summary of all shards. It consumes summary.
 func (meeting *Meeting) Evaluate(summary *Summary) *Result {
-	evaluation := &evaluation{meeting: meeting, summary: summary, dueQualities: meeting.computeDueQualities()}
+	evaluation := &evaluation{meeting: meeting, summary: summary, dueQualities: meeting.computeDueQualities(), exemptionCounts: map[string]int64{}}
 	slices.SortFunc(summary.Attendees, func(left, right *attendeeRecord) int {
 		return cmp.Or(cmp.Compare(left.Host.Index, right.Host.Index), cmp.Compare(left.Stay.Start, right.Stay.Start))
 	})
@@ -58,7 +60,7 @@ func (meeting *Meeting) Evaluate(summary *Summary) *Result {
 
 	total := evaluation.selectAudience(scenario.Any, scenario.Any)
 	result := &Result{
-		Regions: map[string]Figures{}, Classes: map[string]Figures{},
+		Regions: map[string]Figures{}, Classes: map[string]Figures{}, ExportExemptions: evaluation.exemptionCounts,
 		Total: total.computeFigures(), TotalTimeline: total.buildTimeline("total"), Backbone: evaluation.checkBackbone(),
 		UnsavedChunkCounts: evaluation.countUnsavedChunks(), SpeakerBytes: summary.SpeakerBytes, EmulatorLagP99: summary.EmulatorLag.getPercentile(0.99),
 	}

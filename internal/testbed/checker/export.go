@@ -163,38 +163,56 @@ func (evaluation *evaluation) checkExportedFrames(stream media.StreamID, actual 
 }
 
 // checkOmittedFrames checks the frames of stream that are in no speaker's file, and adds to expected the frames that the
-// programme must cover.
+// programme must cover. It counts each excused frame under the first exemption that applies.
 func (evaluation *evaluation) checkOmittedFrames(stream media.StreamID, expected *coverage) {
 	meeting, summary := evaluation.meeting, evaluation.summary
 	log, getPromiseStart := summary.Sent[stream], evaluation.newPromiseStartFunc(meeting.getSpeakerRegion(stream.Speaker))
 	region := meeting.getSpeakerRegion(stream.Speaker)
 	exemptions, markedExemptions := evaluation.listExemptions(stream, region)
-	markedExemptions = slices.Concat(markedExemptions, evaluation.listFallbackExemptions(stream, stream.Kind), evaluation.listFallbackExemptions(stream, media.ThumbnailVideo))
+	fallbackExemptions := slices.Concat(evaluation.listFallbackExemptions(stream, stream.Kind), evaluation.listFallbackExemptions(stream, media.ThumbnailVideo))
 	isDated := evaluation.findContactTime(stream, 0, datingDuration) != plan.Never
 	isWithheld := len(exemptions) > 0 && summary.Export.Withheld[stream]
 	hasReference := false
 	for _, frame := range log.Frames {
 		chunks, captureTime := log.getChunks(frame), meeting.getCaptureTime(stream.Speaker, stream.Kind, frame.Index)
-		periods, markTime := exemptions, captureTime
+		periods, fallbackPeriods, markTime := exemptions, []Period(nil), captureTime
 		if chunks[0].IsMarked {
-			periods, markTime = markedExemptions, max(captureTime, log.StartTime)
+			periods, fallbackPeriods, markTime = markedExemptions, fallbackExemptions, max(captureTime, log.StartTime)
 		}
-		isOwed := (frame.IsKey || hasReference) && !evaluation.isDeletable(captureTime) &&
-			!slices.ContainsFunc(chunks, func(chunk sentChunk) bool { return !chunk.IsSaved || captureTime < getPromiseStart(chunk) }) &&
-			!slices.ContainsFunc(periods, func(period Period) bool { return period.containsTime(markTime) })
+		containsMark := func(period Period) bool { return period.containsTime(markTime) }
+		isNearCapture := func(period Period) bool {
+			return captureTime >= period.Start-unnamedBoundExcess && captureTime-unnamedBoundExcess < period.End
+		}
+		isSaved := !slices.ContainsFunc(chunks, func(chunk sentChunk) bool { return !chunk.IsSaved })
 		isExported := summary.Export.SpeakerFiles.HasCounter(stream, frame.FirstCounter)
-		if isOwed && !isExported && log.IsProvisional && summary.hasExportedFinalVersion(stream, frame.Index) {
+		var exemption string
+		switch {
+		case !isSaved:
+		case slices.ContainsFunc(periods, containsMark):
+			exemption = "off_air_or_near_command"
+		case evaluation.isDeletable(captureTime):
+			exemption = "deleted"
+		case slices.ContainsFunc(chunks, func(chunk sentChunk) bool { return captureTime < getPromiseStart(chunk) }):
+			exemption = "lost_disks"
+		case slices.ContainsFunc(fallbackPeriods, containsMark):
+			exemption = "marked_by_fallback_region"
+		case !frame.IsKey && !hasReference:
+			exemption = "undecodable"
+		case isExported:
+		case log.IsProvisional && summary.hasExportedFinalVersion(stream, frame.Index):
+			evaluation.exemptionCounts["final_version_exported"]++
 			hasReference = true
 			continue
+		case (!isDated || evaluation.canLoseClockReadings(stream, captureTime)) &&
+			(isWithheld || slices.ContainsFunc(periods, isNearCapture) || slices.ContainsFunc(fallbackPeriods, isNearCapture)):
+			exemption = "lost_clock_readings"
+		case isWithheld && evaluation.precedesUndatedCommand(stream, meeting.listSavingRegions(region, chunks[0])[0], captureTime):
+			exemption = "precedes_undated_command"
 		}
-		if isOwed && !isExported && (!isDated || evaluation.canLoseClockReadings(stream, captureTime)) {
-			isOwed = !isWithheld && !slices.ContainsFunc(periods, func(period Period) bool {
-				return captureTime >= period.Start-unnamedBoundExcess && captureTime-unnamedBoundExcess < period.End
-			})
+		if exemption != "" && !isExported {
+			evaluation.exemptionCounts[exemption]++
 		}
-		if isOwed && !isExported && isWithheld && evaluation.precedesUndatedCommand(stream, meeting.listSavingRegions(region, chunks[0])[0], captureTime) {
-			isOwed = false
-		}
+		isOwed := isSaved && exemption == ""
 		if isOwed && !isExported {
 			summary.Violations.addViolation(OnAirNotExported, captureTime, exportLabel,
 				"lacks %v counter %d, which was saved and on air (marked: %t, problems: %q)",

@@ -39,7 +39,11 @@ func TestSavedProvisionalFrameMayBeOmittedOnlyForItsOwnFinalVersion(t *testing.T
 				}
 				speaker.NoteChunksSaved(0, stream, 0, 1)
 			}
-			if count := h.evaluateCommands().Violations[checker.OnAirNotExported.String()]; count != test.expectedCount {
+			result := h.evaluateCommands()
+			if count := result.ExportExemptions["final_version_exported"]; (count == 1) != (test.expectedCount == 0) {
+				t.Errorf("the exemptions are %v, expected 1 frame under final_version_exported only without a violation", result.ExportExemptions)
+			}
+			if count := result.Violations[checker.OnAirNotExported.String()]; count != test.expectedCount {
 				t.Errorf("the count of %v is %d, expected %d", checker.OnAirNotExported, count, test.expectedCount)
 			}
 		})

@@ -17,7 +17,7 @@ const reconnectionTime = 2 * time.Second
 
 // blocksAccess reports whether a fault of this kind interrupts the traffic between its host and every participant or server of its region.
 func (kind Kind) blocksAccess() bool {
-	return slices.Contains([]Kind{Pause, Isolate, BlockOutgoing, BlockIncoming, BlockToServers, BlockFromServers, ChangeAddress, StopReading, Congest}, kind)
+	return slices.Contains([]Kind{Pause, Stall, Isolate, BlockOutgoing, BlockIncoming, BlockToServers, BlockFromServers, ChangeAddress, StopReading, Congest}, kind)
 }
 
 // listAccessOutages returns the periods in which such a fault affects a participant.

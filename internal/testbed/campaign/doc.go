@@ -25,6 +25,8 @@
 //     also firewalled offices, the loss of all servers but one, the loss of one or both directions between a region's
 //     participants and its servers, outages of single attendees, and fallback regions. Three in four of the trials with
 //     a fallback region start their faults after 24 s, and all times below are that much later.
+//     From 12,000,000 on, also repeated stalls of a server or of attendees, UDP policers, and in one trial of 100 an office of
+//     100 to 1,500 on Wi-Fi.
 //   - Speakers and attendees: Congested link, new address.
 //   - Speakers: A second program with the same token. From seed 1,000,000 on, also still screens, and speakers who
 //     start talking together.

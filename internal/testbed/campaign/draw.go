@@ -77,8 +77,11 @@ func DrawTrial(seed uint64) (*Trial, error) {
 	}
 	if seed >= FirstOutageSeed {
 		drawer.addOutages()
-		drawer.delayFaults(meeting.Uptime)
 	}
+	if seed >= FirstStallSeed {
+		drawer.addStallsAndPolicers()
+	}
+	drawer.delayFaults(meeting.Uptime)
 	return &Trial{Meeting: meeting, Plan: run, Faults: drawer.faults}, nil
 }
 

@@ -29,7 +29,11 @@ const (
 	// Leave makes an attendee send a Goodbye.
 	Leave Kind = "leave"
 
-	Pause         Kind = "pause"
+	Pause Kind = "pause"
+	// Stall freezes an attendee or a server repeatedly. Unlike in a Pause, the checker excuses nothing.
+	Stall Kind = "stall"
+	// Police drops an attendee's UDP above a rate.
+	Police        Kind = "police"
 	Isolate       Kind = "isolate"
 	BlockOutgoing Kind = "block_outgoing"
 	BlockIncoming Kind = "block_incoming"
@@ -145,6 +149,9 @@ func (fault Fault) addToOptions(options *simulator.Options, index int, uptime ti
 		spareHost := options.Plan.GetHostCount() + len(options.SpareSpeakers)
 		options.SpareSpeakers = append(options.SpareSpeakers, fault.Host-options.Plan.GetSpeakerHost(0))
 		addAction(fault.Start, func(simulation *simulator.Simulation) { simulation.GetNode(spareHost).Start() })
+		return
+	case Stall:
+		fault.addStalls(options)
 		return
 	case BackUp:
 		fault.addBackup(options)
@@ -305,6 +312,10 @@ func (fault Fault) setLinkFault(host *link.Host, run *plan.Plan, isActive bool) 
 		if isActive {
 			access.Loss, access.Uplink, access.Queue = congestedLoss, congestedUplink, congestedQueue
 		}
+		host.SetAccess(now, access)
+	case Police:
+		access := run.GetLinkConfig().Hosts[fault.Host].Access
+		access.UDPRate = selectIf(isActive, drawElement(fault.newRandom(), policedRates...))
 		host.SetAccess(now, access)
 	case Reorder:
 		impairment.ReorderShare, impairment.ReorderDelay = selectIf(isActive, reorderShare), reorderDelay

@@ -31,6 +31,8 @@ type Region struct {
 	IsOverloaded bool
 	// HasFirewalledOffices puts most attendees in offices without outside UDP.
 	HasFirewalledOffices bool
+	// HasLargeOffice puts most attendees in one office on Wi-Fi that stalls.
+	HasLargeOffice bool
 	// FallbackRegion is the name of the fallback region, or empty.
 	FallbackRegion string
 }
@@ -86,6 +88,9 @@ func drawMeeting(seed uint64, random *rand.Rand) Meeting {
 	}
 	if seed >= FirstOutageSeed {
 		meeting.addFallbackRegionsAndOffices(random)
+	}
+	if seed >= FirstStallSeed && seed%largeOfficeInterval == 0 {
+		meeting.addLargeOffice(random)
 	}
 	return meeting
 }

@@ -15,4 +15,6 @@
 //   - From seed 1,000,000 on: In a third, most attendees are in offices without outside UDP. Half have a fallback region,
 //     and their faults start after 24 s or more. Each loses all servers but one, one direction of some attendees' links, or
 //     the link of one attendee for up to 20 s.
+//   - From seed 12,000,000 on: In half, laptops, machines or a server stall throughout. In a third, most attendees are on Wi-Fi that
+//     stalls, in offices of 50 to 1,500. In a third, up to a fifth are behind a UDP policer.
 package workload

@@ -8,7 +8,8 @@ import (
 )
 
 // Draw returns the workload of seed: that of DrawWithAgents, with a share of pages, in every second seed a fault of the whole region,
-// and in every third a class that cannot upload. From FirstOutageSeed on, addOutages adds more.
+// and in every third a class that cannot upload. From FirstOutageSeed on, addOutages adds more, and from FirstStallSeed on
+// addStallsAndPolicers.
 func Draw(seed uint64) *Workload {
 	workload, random := DrawWithAgents(seed), generator{rand.New(rand.NewPCG(seed, 0x7061676573))}
 	workload.PagePercent = drawChoice(random, 0, 50, 90, 100, 100)
@@ -20,6 +21,9 @@ func Draw(seed uint64) *Workload {
 	}
 	if seed >= FirstOutageSeed {
 		random.addOutages(workload)
+	}
+	if seed >= FirstStallSeed {
+		random.addStallsAndPolicers(workload)
 	}
 	return workload
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"example.com/meshrelay/internal/testbed/link"
 	"example.com/meshrelay/internal/testbed/scenario"
 	"example.com/meshrelay/internal/testbed/simulator"
 )
@@ -27,8 +28,11 @@ func (workload *Workload) listSimplifications() (candidates []*Workload) {
 	for index, class := range workload.Classes {
 		addCandidate(len(workload.Classes) > 1, func(candidate *Workload) { candidate.Classes = slices.Delete(candidate.Classes, index, index+1) })
 		addCandidate(class.Site.Size > 0, func(candidate *Workload) { candidate.Classes[index].Site = scenario.Site{} })
+		addCandidate(class.Stall != link.Stall{}, func(candidate *Workload) { candidate.Classes[index].Stall = link.Stall{} })
+		addCandidate(class.UDPRate > 0, func(candidate *Workload) { candidate.Classes[index].UDPRate = 0 })
 	}
 	addCandidate(workload.Media != referenceMedia, func(candidate *Workload) { candidate.Media = referenceMedia })
+	addCandidate(len(workload.ProcessStalls) > 0, func(candidate *Workload) { candidate.ProcessStalls = nil })
 	addCandidate(workload.PagePercent > 0, func(candidate *Workload) { candidate.PagePercent = 0 })
 	addCandidate(workload.HasFallbackRegion, func(candidate *Workload) { candidate.HasFallbackRegion = false })
 	addCandidate(workload.ChurnPercent > 0, func(candidate *Workload) { candidate.ChurnPercent = 0 })

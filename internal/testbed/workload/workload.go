@@ -7,6 +7,7 @@ import (
 	"text/template"
 	"time"
 
+	"example.com/meshrelay/internal/testbed/link"
 	"example.com/meshrelay/internal/testbed/scenario"
 )
 
@@ -32,6 +33,10 @@ type Class struct {
 	Site scenario.Site
 	// IsReceiveOnly is true if the class's attendees have turned sharing off.
 	IsReceiveOnly bool
+	// Stall is the zero value for a link that never stalls.
+	Stall link.Stall
+	// UDPRate is 0 without a policer.
+	UDPRate scenario.Rate
 }
 
 // Media is what the speakers publish.
@@ -64,6 +69,8 @@ type Workload struct {
 	// HasFallbackRegion makes the other region the fallback region of the audience.
 	HasFallbackRegion bool
 	Events            []Event
+	// ProcessStalls has the keys of each item of process_stalls, in YAML.
+	ProcessStalls []string
 }
 
 // GetFirstJudgedSecond returns the second of the measured time from which the due quality is expected.

@@ -75,6 +75,30 @@ func TestDrawnWorkloadsHaveAQuarterThatCannotUpload(t *testing.T) {
 	}
 }
 
+func TestOnlyNewSeedsDrawStallsPolicersAndLargeOfficesOnWiFi(t *testing.T) {
+	for firstSeed, isExpected := range map[uint64]bool{workload.FirstStallSeed - 100: false, workload.FirstStallSeed: true} {
+		isDrawn := map[string]bool{}
+		for seed := firstSeed; seed < firstSeed+100; seed++ {
+			parsed, err := scenario.Parse("workload.yaml", []byte(workload.Draw(seed).FormatScenario()))
+			if err != nil {
+				t.Fatalf("seed %d gives the error %v, expected none", seed, err)
+			}
+			for _, stall := range parsed.ProcessStalls {
+				isDrawn[string(stall.Scope)] = true
+			}
+			for _, class := range parsed.AccessClasses {
+				isDrawn["policer"] = isDrawn["policer"] || class.Access.UDPRate > 0
+				isDrawn["office"] = isDrawn["office"] || class.Site.Size > 1000 && class.Access.Stall.Duration > 0
+			}
+		}
+		for _, name := range []string{"page", "machine", "server", "policer", "office"} {
+			if isDrawn[name] != isExpected {
+				t.Errorf("100 seeds from %d have %s: %t, expected %t", firstSeed, name, isDrawn[name], isExpected)
+			}
+		}
+	}
+}
+
 // Links that take longer than the deadline fail whatever the audience and the faults are.
 func TestFailingWorkloadShrinksToItsCause(t *testing.T) {
 	t.Parallel()

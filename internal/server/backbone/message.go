@@ -48,6 +48,8 @@ type heartbeat struct {
 	reachableRegions, narrowRegions regionSet
 	// lossPercents has the sender's loss toward each region, or unusableLink. It is encoded only with reachableRegions.
 	lossPercents []uint8
+	// stallCount replaces asymmetry between siblings. It is that of the sender's stallEstimator.
+	stallCount uint8
 	// asymmetry is the sender's estimate, between regions. A bias within maxClockError is sent as the zero value.
 	asymmetry pathAsymmetry
 	// calendarOriginMs is the sender's calendarOrigin.
@@ -63,10 +65,11 @@ func appendHeartbeat(buffer []byte, message heartbeat) []byte {
 	buffer = binary.BigEndian.AppendUint16(buffer, message.echoCount)
 	buffer = binenc.AppendPrefixedBytes(binenc.AppendPrefixedBytes(buffer, message.reachableRegions), message.narrowRegions)
 	if len(message.reachableRegions) > 0 {
-		buffer = binenc.AppendPrefixedBytes(buffer, message.lossPercents)
+		buffer = append(binenc.AppendPrefixedBytes(buffer, message.lossPercents), message.stallCount)
+	} else {
+		buffer = appendAsymmetry(buffer, message.asymmetry)
 	}
-	buffer = binary.BigEndian.AppendUint32(buffer, message.calendarOriginMs)
-	return append(appendAsymmetry(buffer, message.asymmetry), message.payload...)
+	return append(binary.BigEndian.AppendUint32(buffer, message.calendarOriginMs), message.payload...)
 }
 
 func parseHeartbeat(body []byte) (heartbeat, error) {
@@ -78,8 +81,11 @@ func parseHeartbeat(body []byte) (heartbeat, error) {
 	}
 	if len(message.reachableRegions) > 0 {
 		message.lossPercents, message.queuedSiblings, message.receivers = reader.ReadPrefixedBytes(), message.receivers, 0
+		message.stallCount = reader.ReadUint8()
+	} else {
+		message.asymmetry = readAsymmetry(&reader)
 	}
-	message.calendarOriginMs, message.asymmetry, message.payload = reader.ReadUint32(), readAsymmetry(&reader), reader.ReadRest()
+	message.calendarOriginMs, message.payload = reader.ReadUint32(), reader.ReadRest()
 	if err := reader.GetError(); err != nil {
 		return heartbeat{}, fmt.Errorf("parse heartbeat: %w", err)
 	}

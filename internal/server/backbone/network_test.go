@@ -85,6 +85,8 @@ type testServer struct {
 	maxTimeError time.Duration
 	// ownerMessages has the messages of the types from backbone.FirstOwnerType on.
 	ownerMessages []string
+	// The server has no tick before stallEnd, on the network's clock.
+	stallEnd clock.Instant
 }
 
 // startNetwork returns connected servers.
@@ -198,6 +200,9 @@ func (server *testServer) readClock() clock.Instant {
 }
 
 func (server *testServer) handleTick() {
+	if server.network.Now < server.stallEnd {
+		return
+	}
 	now := server.readClock()
 	if now >= server.table.GetNextDeadline() {
 		server.table.HandleTimeout(now)

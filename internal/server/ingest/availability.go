@@ -93,7 +93,7 @@ func (machine *Machine) updateAvailability(now clock.Instant) {
 	case !machine.isReady():
 		value = Unavailable
 	case machine.links.IsCongested():
-		value, reason = Unavailable, "congested: this server's link delays the packets from all other servers, or loses those to its siblings"
+		value, reason = Unavailable, "congested: this server's link delays the packets from all other servers or loses those to its siblings, or its process stalls more often than theirs"
 	case isLasting && isBypassed:
 		value, reason = Unavailable, "cut off: other regions send their media to servers of this region that this one does not reach"
 	case isLasting && isIsolated && state.expectsMedia && !isForwarding && machine.snapshot.Phase != control.Ended:

@@ -60,3 +60,8 @@ interval to each round. That was not measured.
 
 **On real sockets,** with 700 pages on 21 cores and three new seeds, audio was under 90% for 2 s in each run, and main video under 50% for 3, 4 and 6 s. One run before the fix also met the limits (3 s and 3 s).
 A tester (a model) measured that attendees on TCP regain a picture about 2 s later than before.
+
+## Reopened
+
+The fix was checked with 700 pages, where a run before the fix also passed. With 4,000 pages on machines, 1b181d26 collapsed again in about half of its runs.
+[The model of virtual machines](../decisions/models-of-stalls.md) reproduces that, so n-stalls1 is open again.

@@ -148,11 +148,7 @@ func (evaluation *evaluation) checkExportedFrames(stream media.StreamID, actual 
 		} else if !summary.Export.SpeakerFiles.HasCounter(stream, frame.FirstCounter) {
 			continue
 		}
-		index := slices.IndexFunc(restrictions, func(restriction restriction) bool {
-			command := restriction.command
-			return (command == nil || command.LostTime == plan.Never && captureTime > command.Time) && captureTime < restriction.getEndTime()
-		})
-		if index >= 0 {
+		if index := findRestriction(restrictions, captureTime); index >= 0 {
 			summary.Violations.addViolation(OffAirExported, captureTime, exportLabel,
 				"has %v counter %d, which is off air after %v", stream, frame.FirstCounter, restrictions[index])
 		} else if log.getChunks(frame)[0].IsMarked {
@@ -162,8 +158,16 @@ func (evaluation *evaluation) checkExportedFrames(stream media.StreamID, actual 
 	}
 }
 
+// findRestriction returns the index of one of restrictions that is in force at captureTime, or -1.
+func findRestriction(restrictions []restriction, captureTime time.Duration) int {
+	return slices.IndexFunc(restrictions, func(restriction restriction) bool {
+		command := restriction.command
+		return (command == nil || command.LostTime == plan.Never && captureTime > command.Time) && captureTime < restriction.getEndTime()
+	})
+}
+
 // checkOmittedFrames checks the frames of stream that are in no speaker's file, and adds to expected the frames that the
-// programme must cover. It counts each excused frame under the first exemption that applies.
+// programme must cover. It counts each excused frame that was on air under the first exemption that applies.
 func (evaluation *evaluation) checkOmittedFrames(stream media.StreamID, expected *coverage) {
 	meeting, summary := evaluation.meeting, evaluation.summary
 	log, getPromiseStart := summary.Sent[stream], evaluation.newPromiseStartFunc(meeting.getSpeakerRegion(stream.Speaker))
@@ -172,7 +176,7 @@ func (evaluation *evaluation) checkOmittedFrames(stream media.StreamID, expected
 	fallbackExemptions := slices.Concat(evaluation.listFallbackExemptions(stream, stream.Kind), evaluation.listFallbackExemptions(stream, media.ThumbnailVideo))
 	isDated := evaluation.findContactTime(stream, 0, datingDuration) != plan.Never
 	isWithheld := len(exemptions) > 0 && summary.Export.Withheld[stream]
-	hasReference := false
+	restrictions, hasReference := evaluation.listRestrictions(stream.Speaker, stream.Kind), false
 	for _, frame := range log.Frames {
 		chunks, captureTime := log.getChunks(frame), meeting.getCaptureTime(stream.Speaker, stream.Kind, frame.Index)
 		periods, fallbackPeriods, markTime := exemptions, []Period(nil), captureTime
@@ -189,7 +193,9 @@ func (evaluation *evaluation) checkOmittedFrames(stream media.StreamID, expected
 		switch {
 		case !isSaved:
 		case slices.ContainsFunc(periods, containsMark):
-			exemption = "off_air_or_near_command"
+			if exemption = "near_command"; chunks[0].IsMarked {
+				exemption = "marked_after_reversal"
+			}
 		case evaluation.isDeletable(captureTime):
 			exemption = "deleted"
 		case slices.ContainsFunc(chunks, func(chunk sentChunk) bool { return captureTime < getPromiseStart(chunk) }):
@@ -209,7 +215,7 @@ func (evaluation *evaluation) checkOmittedFrames(stream media.StreamID, expected
 		case isWithheld && evaluation.precedesUndatedCommand(stream, meeting.listSavingRegions(region, chunks[0])[0], captureTime):
 			exemption = "precedes_undated_command"
 		}
-		if exemption != "" && !isExported {
+		if exemption != "" && !isExported && findRestriction(restrictions, captureTime) < 0 {
 			evaluation.exemptionCounts[exemption]++
 		}
 		isOwed := isSaved && exemption == ""

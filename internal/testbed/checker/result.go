@@ -179,7 +179,7 @@ type Result struct {
 	Total      Figures              `json:"total"`
 	Regions    map[string]Figures   `json:"regions"`
 	Classes    map[string]Figures   `json:"classes"`
-	// ExportExemptions has the number of saved frames that the export lacks, by the exemption from on_air_not_exported that excuses them.
+	// ExportExemptions has the number of saved on-air frames that the export lacks, by the exemption from on_air_not_exported that excuses them.
 	ExportExemptions map[string]int64 `json:"export_exemptions,omitempty"`
 	// RegionNames and ClassNames have the scenario's order.
 	RegionNames []string `json:"region_names"`

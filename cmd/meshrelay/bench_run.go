@@ -10,8 +10,14 @@ import (
 	"example.com/meshrelay/internal/testbed/runner/part"
 )
 
-type benchRunCommand struct {
+// socketFlags selects a run on sockets.
+type socketFlags struct {
 	benchFlags
+	ReverseProxy bool `help:"Run the servers without TLS, and answer every TLS handshake at once, as a reverse proxy does."`
+}
+
+type benchRunCommand struct {
+	socketFlags
 	Workers int    `default:"1" help:"Number of worker processes. Each uses all cores."`
 	Port    uint16 `default:"12000" help:"First of the loopback ports that a worker uses, one for each of its hosts."`
 }
@@ -41,10 +47,10 @@ func (command *benchRunCommand) Run(ctx context.Context) error {
 }
 
 // formatArguments returns the arguments that select the same run.
-func (flags *benchFlags) formatArguments() []string {
+func (flags *socketFlags) formatArguments() []string {
 	arguments := []string{
 		flags.Scenario, fmt.Sprint("--scale=", flags.Scale), "--region=" + flags.Region,
-		fmt.Sprint("--warmup=", flags.Warmup), fmt.Sprint("--duration=", flags.Duration),
+		fmt.Sprint("--warmup=", flags.Warmup), fmt.Sprint("--duration=", flags.Duration), fmt.Sprint("--reverse-proxy=", flags.ReverseProxy),
 	}
 	if flags.Seed != nil {
 		arguments = append(arguments, fmt.Sprint("--seed=", *flags.Seed))

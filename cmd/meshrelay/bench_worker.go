@@ -12,7 +12,7 @@ import (
 )
 
 type benchWorkerCommand struct {
-	benchFlags
+	socketFlags
 	Index         int       `required:"" help:"This worker's index in the host list, from 0."`
 	Hosts         []string  `required:"" xor:"hosts" placeholder:"HOST[:PORT]" help:"Address of every worker. The default port is 12000."`
 	HostsFile     string    `required:"" xor:"hosts" type:"path" placeholder:"FILE" help:"The same list in a file, one address per line."`
@@ -42,7 +42,7 @@ func (command *benchWorkerCommand) Run(ctx context.Context, logger *slog.Logger)
 	return runWithCPUProfile(command.CPUProfile, func() error {
 		return worker.Run(ctx, worker.Config{
 			Plan: run, Settings: relaySettings, Assignments: command.Set,
-			Addresses: command.Hosts, ServerWorkerCount: command.ServerWorkers, StartTime: command.Start,
+			Addresses: command.Hosts, ServerWorkerCount: command.ServerWorkers, HasReverseProxy: command.ReverseProxy, StartTime: command.Start,
 			Index: command.Index, Executable: executable, OutputDirectory: command.Out, DataDirectory: command.Data,
 			Progress: os.Stdout, Logger: logger,
 		})

@@ -3,7 +3,6 @@ package link
 import (
 	"cmp"
 	"maps"
-	"net/netip"
 	"slices"
 	"time"
 
@@ -38,9 +37,9 @@ const tlsStep = 1
 
 // HandshakePacer is a Receiver that may delay its answer to a ClientHello.
 type HandshakePacer interface {
-	// AdmitHandshake reports whether the answer to the host at peerIndex and source is sent now. If not, it calls retry later.
+	// AdmitHandshake reports whether the answer to the host at peerIndex, on the connection between port and remote, is sent now. If not, it calls retry later.
 	// state belongs to the pacer, and is nil at the first call for a connection.
-	AdmitHandshake(now time.Duration, peerIndex int, source netip.Addr, state *any, retry func(now time.Duration)) bool
+	AdmitHandshake(now time.Duration, peerIndex int, port uint16, remote node.Endpoint, state *any, retry func(now time.Duration)) bool
 }
 
 // streamKey names a connection as the host's program does: port is the program's own UDP port.
@@ -345,7 +344,7 @@ func (stream *stream) readSegments(now time.Duration) {
 
 func (stream *stream) admitHandshake(now time.Duration) bool {
 	pacer, isPaced := stream.host.receiver.(HandshakePacer)
-	return !isPaced || pacer.AdmitHandshake(now, int(stream.peerIndex), stream.key.remote.toAddrPort().Addr(), &stream.pacerState, func(now time.Duration) {
+	return !isPaced || pacer.AdmitHandshake(now, int(stream.peerIndex), stream.key.port, node.Endpoint{Address: stream.key.remote.toAddrPort(), IsStream: true}, &stream.pacerState, func(now time.Duration) {
 		if stream.host.streams[stream.key] == stream {
 			stream.readSegments(now)
 		}

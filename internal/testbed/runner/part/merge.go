@@ -57,6 +57,7 @@ func Merge(paths []string) (*report.Report, error) {
 	}
 	extra, lostShare := summarizeWorkers(parts, &lags)
 	extra["warmup_s"], extra["duration_s"] = source.Warmup.Seconds(), source.Duration.Seconds()
+	extra["reverse_proxy"] = parts[0].HasReverseProxy
 	if len(problems) > 0 {
 		extra["failures"] = slices.Clone(problems[:min(len(problems), maxListedCount)])
 	}

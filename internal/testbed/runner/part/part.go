@@ -29,6 +29,8 @@ type Part struct {
 	// Scenario is the JSON of the scaled scenario, and Settings holds the KEY=VALUE assignments.
 	Scenario []byte
 	Settings []string
+	// HasReverseProxy is true if the servers ran without TLS.
+	HasReverseProxy bool
 	// Summary is an encoded checker.Summary.
 	Summary    []byte
 	Statistics Statistics

@@ -3,104 +3,126 @@
 package worker
 
 import (
-	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"net/netip"
 	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"example.com/meshrelay/internal/base/node"
 	"example.com/meshrelay/internal/driver/native"
 	"example.com/meshrelay/internal/driver/streamwire"
+	"example.com/meshrelay/internal/testbed/provision"
 )
 
 const (
 	// A bridge stops reading while its emulated connection has more than maxBridgeUnsentBytes waiting
-	// for the window, so that the server sees its own queue grow. The other two bound what is in between.
-	maxBridgeUnsentBytes     = 16 << 10
-	bridgeReceiveBufferBytes = 16 << 10
-	bridgeReadBytes          = 32 << 10
+	// for the window, so that the server sees its own queue grow.
+	maxBridgeUnsentBytes = 16 << 10
 	// maxBridgeOutputBytes bounds what waits for a server that does not read.
 	maxBridgeOutputBytes = 512 << 10
-	// bridgeRedialDelay bounds the rate of connection attempts to a server that refuses them.
-	bridgeRedialDelay = 250 * time.Millisecond
 
 	// The bytes of a WebSocket frame's header (RFC 6455, section 5.2).
 	finalBinaryFrame, isMasked, hasTwoLengthBytes = 0x82, 0x80, 126
-	// upgradeRequest has the sample key of that RFC.
-	upgradeRequest = "GET %s HTTP/1.1\r\nHost: %v\r\nConnection: Upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Version: 13\r\n" +
-		"Sec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\nSec-WebSocket-Protocol: " + streamwire.StreamProtocol + "\r\n\r\n"
+)
+
+type bridgeState uint8
+
+const (
+	bridgeDialing bridgeState = iota
+	bridgeOpen
+	// The real connection of an ended bridge is closed. The next sweep resets the emulated one, which sends its last segments meanwhile.
+	bridgeEnded
 )
 
 // streamBridge joins a TCP connection of the link model to a real WebSocket connection to the server.
-// Its loop reads and writes the socket, since a goroutine per connection costs a wakeup per message.
 type streamBridge struct {
 	server *serverProxy
 	key    flowKey
-	path   string
-	// socket is -1 without a connection. The next packet from redialTime on opens one.
-	socket     int
-	redialTime time.Duration
-	// request is the unsent part of the HTTP request, and output holds the frames that follow its response.
-	request, output []byte
-	// input is the start of an incomplete response or frame.
-	input      []byte
-	isUpgraded bool
+	state  bridgeState
+	// connection is nil unless the bridge is open.
+	connection *webSocket
+	cancelDial context.CancelFunc
+	// resumeHandshake is nil unless the emulated TLS handshake waits for the real one.
+	resumeHandshake func(now time.Duration)
+	// output holds the frames that are not written yet, and input the start of an incomplete one.
+	output, input []byte
 	// isCongested tells that the socket is not read, and isWaiting that the bridge is in waitingBridges.
 	isCongested, isWaiting bool
 }
 
-func newStreamBridge(server *serverProxy, key flowKey, machineIndex int) *streamBridge {
-	bridge := &streamBridge{server: server, key: key, socket: -1, path: streamwire.IngestStreamPath}
-	if machineIndex > 0 {
-		bridge.path = streamwire.GetCellStreamPath(machineIndex - 1)
+// AdmitHandshake implements link.HandshakePacer. The emulated server answers a ClientHello when the real one has.
+func (server *serverProxy) AdmitHandshake(_ time.Duration, _ int, port uint16, remote node.Endpoint, _ *any, retry func(now time.Duration)) bool {
+	if server.loop.worker.HasReverseProxy {
+		return true
 	}
+	target := server.getOrOpenFlow(flowKey{remote, port})
+	if target == nil {
+		return false
+	}
+	target.bridge.resumeHandshake = retry
+	return target.bridge.state == bridgeOpen
+}
+
+// dialBridge returns a bridge whose real connection is opening.
+func (server *serverProxy) dialBridge(key flowKey) *streamBridge {
+	loop, path, tlsConfig := server.loop, streamwire.IngestStreamPath, server.loop.worker.tlsConfig
+	if key.port > provision.IngestPort {
+		path, tlsConfig = streamwire.GetCellStreamPath(int(key.port-provision.IngestPort-1)), loop.worker.attendeeTLSConfig
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	bridge := &streamBridge{server: server, key: key, cancelDial: cancel}
+	go func() {
+		connection, err := dialWebSocket(ctx, mapToVisible(key.remote.Address).Addr(), server.process.addresses[0], path, tlsConfig)
+		if errors.Is(err, unix.EMFILE) || errors.Is(err, unix.ENFILE) || errors.Is(err, unix.EADDRINUSE) { // Other errors are the server's answer.
+			loop.worker.noteProblem(fmt.Errorf("open a connection to %s: %w", server.process.name, err))
+		}
+		if err != nil {
+			connection = nil
+		}
+		loop.postTask(func() { bridge.finishDial(connection) })
+	}()
 	return bridge
 }
 
-func (bridge *streamBridge) openConnection() error {
-	destination := bridge.server.process.addresses[0]
-	socket, err := openStreamSocket()
-	if err != nil {
-		return err
+// finishDial takes nil after a failure.
+func (bridge *streamBridge) finishDial(connection *webSocket) {
+	loop := bridge.server.loop
+	if bridge.connection = connection; connection == nil || bridge.state == bridgeEnded {
+		bridge.endConnection()
+		return
 	}
-	bridge.socket, bridge.request = socket, fmt.Appendf(nil, upgradeRequest, bridge.path, destination)
-	err = errors.Join(
-		unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_RCVBUF, bridgeReceiveBufferBytes),
-		unix.Bind(socket, convertToSocketAddress(netip.AddrPortFrom(mapToVisible(bridge.key.remote.Address).Addr(), 0))),
-	)
-	_ = unix.Connect(socket, convertToSocketAddress(destination)) // The first read or write reports a failure.
-	return errors.Join(err, bridge.server.loop.addReader(socket, bridge.readSocket))
-}
-
-// dropConnection ends the real connection. The emulated one stays.
-func (bridge *streamBridge) dropConnection() {
-	if bridge.socket >= 0 {
-		bridge.server.loop.closeSocket(bridge.socket)
-	}
-	*bridge = streamBridge{
-		server: bridge.server, key: bridge.key, path: bridge.path, socket: -1,
-		redialTime: bridge.server.loop.now + bridgeRedialDelay, isWaiting: bridge.isWaiting,
+	bridge.state = bridgeOpen
+	loop.worker.noteProblem(loop.addReader(connection.socket.descriptor, bridge.readSocket))
+	bridge.scheduleResumption()
+	if bridge.resumeHandshake != nil {
+		bridge.resumeHandshake(loop.now)
 	}
 }
 
-func (bridge *streamBridge) closeConnection() {
-	bridge.dropConnection()
+func (bridge *streamBridge) endConnection() {
+	if bridge.cancelDial(); bridge.connection != nil {
+		bridge.server.loop.closeSocket(bridge.connection.socket.descriptor)
+	}
+	bridge.state, bridge.connection, bridge.output, bridge.isCongested = bridgeEnded, nil, nil, false
+}
+
+// hasEnded reports whether the real or the emulated connection has.
+func (bridge *streamBridge) hasEnded() bool {
+	return bridge.state == bridgeEnded || bridge.server.host.GetStreamState(bridge.key.port, bridge.key.remote) == node.StreamClosed
+}
+
+func (bridge *streamBridge) closeConnections() {
+	bridge.endConnection()
 	bridge.server.host.CloseStream(bridge.server.loop.now, bridge.key.port, bridge.key.remote)
 }
 
 // sendPacket sends data as one message, in a frame whose masking key is zero.
 func (bridge *streamBridge) sendPacket(data []byte) {
-	if bridge.socket < 0 && bridge.server.loop.now >= bridge.redialTime {
-		if err := bridge.openConnection(); err != nil {
-			bridge.server.loop.worker.noteProblem(fmt.Errorf("open a connection to %s: %w", bridge.server.process.name, err))
-			bridge.dropConnection()
-		}
-	}
-	if bridge.socket < 0 || len(bridge.output) > maxBridgeOutputBytes {
+	if bridge.state == bridgeEnded || len(bridge.output) > maxBridgeOutputBytes {
 		return
 	}
 	if length := 2 + len(data); length < hasTwoLengthBytes {
@@ -113,7 +135,7 @@ func (bridge *streamBridge) sendPacket(data []byte) {
 }
 
 func (bridge *streamBridge) scheduleResumption() {
-	if !bridge.isWaiting {
+	if !bridge.isWaiting && bridge.state == bridgeOpen {
 		bridge.isWaiting, bridge.server.waitingBridges = true, append(bridge.server.waitingBridges, bridge)
 	}
 }
@@ -121,28 +143,26 @@ func (bridge *streamBridge) scheduleResumption() {
 // resumeBridges writes the bridges' output, and lets those read again whose emulated connection has room.
 func (server *serverProxy) resumeBridges() {
 	server.waitingBridges = slices.DeleteFunc(server.waitingBridges, func(bridge *streamBridge) bool {
-		bridge.writeSocket()
+		if bridge.state == bridgeOpen {
+			bridge.writeSocket()
+		}
 		if bridge.isCongested && !bridge.isEmulatedStreamFull() {
 			bridge.isCongested = false
-			server.loop.worker.noteProblem(server.loop.watchDescriptor(bridge.socket, unix.EPOLLIN))
+			server.loop.worker.noteProblem(server.loop.watchDescriptor(bridge.connection.socket.descriptor, unix.EPOLLIN))
 		}
-		bridge.isWaiting = bridge.isCongested || len(bridge.output) > 0
+		bridge.isWaiting = bridge.state == bridgeOpen && (bridge.isCongested || len(bridge.output)+len(bridge.connection.socket.output) > 0)
 		return !bridge.isWaiting
 	})
 }
 
 func (bridge *streamBridge) writeSocket() {
-	pending := &bridge.request
-	if bridge.isUpgraded {
-		pending = &bridge.output
+	var err error
+	if len(bridge.output) > 0 && len(bridge.connection.socket.output) == 0 {
+		_, err = bridge.connection.stream.Write(bridge.output)
+		bridge.output = bridge.output[:0]
 	}
-	if len(*pending) == 0 {
-		return
-	}
-	if count, errno := transferBytes(unix.SYS_SENDTO, bridge.socket, *pending); errno == 0 {
-		*pending = slices.Delete(*pending, 0, count)
-	} else if errno != unix.EAGAIN {
-		bridge.dropConnection()
+	if err != nil || !bridge.connection.socket.flushOutput() {
+		bridge.endConnection()
 	}
 }
 
@@ -152,34 +172,22 @@ func (bridge *streamBridge) isEmulatedStreamFull() bool {
 
 func (bridge *streamBridge) readSocket() {
 	server := bridge.server
-	data := slices.Grow(append(server.bridgeInput[:0], bridge.input...), bridgeReadBytes)
+	data, isOpen := bridge.connection.appendInput(append(server.bridgeInput[:0], bridge.input...))
 	server.bridgeInput = data
-	count, errno := transferBytes(unix.SYS_RECVFROM, bridge.socket, data[len(data):len(data)+bridgeReadBytes])
-	if errno == unix.EAGAIN {
-		return
-	}
-	remainder, isValid := bridge.forwardFrames(data[:len(data)+count])
-	if count == 0 || !isValid {
-		bridge.dropConnection()
+	remainder, isValid := bridge.forwardFrames(data)
+	if !isOpen || !isValid {
+		bridge.endConnection()
 		return
 	}
 	if bridge.input = append(bridge.input[:0], remainder...); bridge.isEmulatedStreamFull() {
 		bridge.isCongested = true
-		server.loop.worker.noteProblem(unix.EpollCtl(server.loop.poller, unix.EPOLL_CTL_DEL, bridge.socket, nil))
+		server.loop.worker.noteProblem(unix.EpollCtl(server.loop.poller, unix.EPOLL_CTL_DEL, bridge.connection.socket.descriptor, nil))
 		bridge.scheduleResumption()
 	}
 }
 
-// forwardFrames passes the packets of data's complete frames to the link model. isValid is false for a
-// refused upgrade, and for any frame but a binary message.
+// forwardFrames passes the packets of data's complete frames to the link model. isValid is false for any frame but a binary message.
 func (bridge *streamBridge) forwardFrames(data []byte) (remainder []byte, isValid bool) {
-	if !bridge.isUpgraded {
-		response, frames, isComplete := bytes.Cut(data, []byte("\r\n\r\n"))
-		if bridge.isUpgraded = isComplete && bytes.HasPrefix(response, []byte("HTTP/1.1 101 ")); !bridge.isUpgraded {
-			return data, !isComplete
-		}
-		data = frames
-	}
 	server := bridge.server
 	for len(data) >= 4 { // The shortest message has one empty packet.
 		if data[0] != finalBinaryFrame || data[1] > hasTwoLengthBytes {

@@ -30,6 +30,8 @@ type Config struct {
 	Addresses []string
 	// ServerWorkerCount is the number of workers, from the first on, that host only servers.
 	ServerWorkerCount int
+	// HasReverseProxy runs the servers without TLS, and answers every emulated TLS handshake at once.
+	HasReverseProxy bool
 	// StartTime is the start of the warmup on the calendar clock of worker 0.
 	StartTime time.Time
 
@@ -49,7 +51,7 @@ type Config struct {
 
 // computeRunID hashes everything on which workers must agree.
 func (config *Config) computeRunID() (uint64, error) {
-	encoded, err := json.Marshal([]any{config.Plan.Scenario, config.Settings, config.Addresses, config.ServerWorkerCount, config.StartTime.UnixNano()})
+	encoded, err := json.Marshal([]any{config.Plan.Scenario, config.Settings, config.Addresses, config.ServerWorkerCount, config.HasReverseProxy, config.StartTime.UnixNano()})
 	if err != nil {
 		return 0, fmt.Errorf("encode run: %w", err)
 	}

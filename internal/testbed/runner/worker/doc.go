@@ -27,7 +27,8 @@
 //     sockets of its own.
 //
 //   - TCP of pages and of the fallback: The link model's TCP between attendee and proxy, which counts TLS bytes, and a
-//     real WebSocket without TLS between proxy and server.
+//     real WebSocket with TLS between proxy and server. The emulated handshake waits for the real one, and each
+//     connection ends within a second of the other.
 //
 //   - Addresses: Emulated public addresses map one-to-one into 127.32.0.0 and above. A proxy sends to the server from
 //     exactly those, so the server observes NATs and sites as it would outside.

@@ -21,6 +21,7 @@ import (
 
 	"example.com/meshrelay/internal/app/archive"
 	"example.com/meshrelay/internal/app/config"
+	"example.com/meshrelay/internal/driver/native"
 	"example.com/meshrelay/internal/protocol/deployment"
 	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/testbed/checker"
@@ -119,6 +120,14 @@ func (worker *worker) writeServerConfigurations() error {
 	for _, id := range worker.Plan.Servers {
 		servers.GetServer(id).URL = "http://" + listener.Addr().String()
 	}
+	var certificate config.TLS
+	if !worker.HasReverseProxy {
+		if certificate, worker.tlsConfig, err = writeCertificate(worker.DataDirectory); err != nil {
+			return err
+		}
+		worker.attendeeTLSConfig = worker.tlsConfig.Clone()
+		worker.attendeeTLSConfig.CurvePreferences = native.GetAttendeeCurves()
+	}
 	_, startsWaiting := worker.Plan.GetGoLiveTime()
 	cluster := config.Cluster{
 		Deployment:   &config.Deployment{Deployment: *servers, Meeting: provision.MeetingName, Settings: worker.Settings},
@@ -128,6 +137,7 @@ func (worker *worker) writeServerConfigurations() error {
 		process := proxy.process
 		server := config.ClusterServer{Server: config.GetServerDefaults(), ID: process.id, Secrets: keys.Servers[process.id.Region][process.id.Index]}
 		server.Name, server.DataDirectory, server.StartLive = process.name, process.getDiskPath(), !startsWaiting
+		server.TLS = certificate
 		server.Listen = config.Listen{HTTP: process.addresses[0].String(), Ingest: process.addresses[0], Cells: process.addresses[1:]}
 		cluster.Servers = append(cluster.Servers, server)
 	}

@@ -52,10 +52,14 @@ func (worker *worker) runProducer(ctx context.Context) []checker.Command {
 
 // insistOnCommand sends action to each of the worker's servers in turn, until one accepts it or ctx ends.
 func (worker *worker) insistOnCommand(ctx context.Context, token string, action control.Action) error {
-	httpClient := &http.Client{Timeout: commandTimeout, Transport: &http.Transport{DisableKeepAlives: true}}
+	httpClient := &http.Client{Timeout: commandTimeout, Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: worker.tlsConfig}}
+	scheme := "https://"
+	if worker.HasReverseProxy {
+		scheme = "http://"
+	}
 	for attempt := 0; ; attempt++ {
 		address := worker.servers[attempt%len(worker.servers)].process.addresses[0]
-		_, err := console.Client{HTTPClient: httpClient, ServerURL: "http://" + address.String(), Token: token}.SubmitCommand(ctx, action)
+		_, err := console.Client{HTTPClient: httpClient, ServerURL: scheme + address.String(), Token: token}.SubmitCommand(ctx, action)
 		if err == nil {
 			return nil
 		}

@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// flowTimeout closes an unused flow, which bounds the descriptors. The server may send only on an open
+	// flowTimeout closes an unused UDP flow, which bounds the descriptors. The server may send only on an open
 	// flow, so this is longer than any silence that its sessions survive.
 	flowTimeout = 30 * time.Second
 	// probeFlowTimeout applies to a flow of at most maxProbeCount packets, which is too few for a session.
@@ -44,6 +44,14 @@ type flow struct {
 	lastUse time.Duration
 	// packetCount counts the packets to the server.
 	packetCount int
+}
+
+// hasEnded is true for a connection that the server or the client has closed, and for a UDP flow after its timeout.
+func (flow *flow) hasEnded(now time.Duration) bool {
+	if flow.bridge != nil {
+		return flow.bridge.hasEnded()
+	}
+	return flow.lastUse < now-flowTimeout || flow.packetCount <= maxProbeCount && flow.lastUse < now-probeFlowTimeout
 }
 
 // serverProxy connects a server process to its host in the link model. Only its loop uses it.
@@ -109,22 +117,25 @@ func (server *serverProxy) openServerFlows() {
 	for host, id := range worker.Plan.Servers {
 		if host != server.hostIndex {
 			remote := node.Endpoint{Address: mapToEmulated(worker.credentials.Deployment.GetServer(id).IngestAddress)}
-			if opened := server.openFlow(flowKey{remote, provision.IngestPort}); opened != nil {
+			if opened := server.getOrOpenFlow(flowKey{remote, provision.IngestPort}); opened != nil {
 				opened.lastUse = plan.Never
 			}
 		}
 	}
 }
 
-// openFlow returns nil if the server has no such port or no socket is available.
-func (server *serverProxy) openFlow(key flowKey) *flow {
+// getOrOpenFlow returns nil if the server has no such port or no socket is available.
+func (server *serverProxy) getOrOpenFlow(key flowKey) *flow {
+	if known := server.flows[key]; known != nil {
+		return known
+	}
 	machineIndex := int(key.port - provision.IngestPort)
 	if machineIndex >= len(server.process.addresses) {
 		return nil
 	}
 	opened := &flow{socket: -1}
 	if key.remote.IsStream {
-		opened.bridge = newStreamBridge(server, key, machineIndex)
+		opened.bridge = server.dialBridge(key)
 	} else if err := server.openFlowSocket(key, opened, server.process.addresses[machineIndex]); err != nil {
 		server.loop.worker.noteProblem(fmt.Errorf("open a flow to %s: %w", server.process.name, err))
 		return nil
@@ -147,12 +158,9 @@ func (server *serverProxy) openFlowSocket(key flowKey, opened *flow, destination
 
 // ReceivePacket implements link.Receiver.
 func (server *serverProxy) ReceivePacket(now time.Duration, port uint16, source node.Endpoint, data []byte) {
-	key := flowKey{source, port}
-	target := server.flows[key]
+	target := server.getOrOpenFlow(flowKey{source, port})
 	if target == nil {
-		if target = server.openFlow(key); target == nil {
-			return
-		}
+		return
 	}
 	target.lastUse, target.packetCount = max(target.lastUse, now), target.packetCount+1
 	if target.bridge != nil {
@@ -169,7 +177,7 @@ func (server *serverProxy) maintainFlows() {
 	if now := server.loop.now; now >= server.nextSweepTime {
 		server.nextSweepTime = now + flowSweepInterval
 		for key, candidate := range server.flows {
-			if candidate.lastUse < now-flowTimeout || candidate.packetCount <= maxProbeCount && candidate.lastUse < now-probeFlowTimeout {
+			if candidate.hasEnded(now) {
 				server.closeFlow(key)
 			}
 		}
@@ -178,7 +186,7 @@ func (server *serverProxy) maintainFlows() {
 
 func (server *serverProxy) closeFlow(key flowKey) {
 	if closed := server.flows[key]; closed.bridge != nil {
-		closed.bridge.closeConnection()
+		closed.bridge.closeConnections()
 	} else {
 		server.loop.closeSocket(closed.socket)
 	}

@@ -22,6 +22,7 @@ type benchCommand struct {
 	Campaign         benchCampaignCommand         `cmd:"" help:"Simulate small meetings under seeded random faults."`
 	Workloads        benchWorkloadsCommand        `cmd:"" help:"Simulate random audiences, networks and faults, and expect the quality that is due."`
 	Plot             benchPlotCommand             `cmd:"" help:"Overlay the timelines of several reports in one SVG image."`
+	Probe            benchProbeCommand            `cmd:"" help:"Measure this machine's speed and stalls under load."`
 	Worker           benchWorkerCommand           `cmd:"" help:"Run one machine's part of a scenario on real sockets."`
 	Merge            benchMergeCommand            `cmd:"" help:"Write the report from the parts of all workers."`
 }

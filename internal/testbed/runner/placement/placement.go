@@ -26,9 +26,15 @@ type unit struct {
 	hosts          []int
 }
 
-// New assigns the hosts of run to workerCount workers. The first serverWorkerCount of them get the
-// servers and nothing else; if it is 0, the servers are spread over all workers. A site is never split.
+// New is NewWeighted for workerCount equal workers.
 func New(run *plan.Plan, workerCount, serverWorkerCount int) (*Placement, error) {
+	return NewWeighted(run, slices.Repeat([]float64{1}, max(workerCount, 0)), serverWorkerCount)
+}
+
+// NewWeighted assigns the hosts of run to workers, and divides the attendees by their weights, which are above 0.
+// The first serverWorkerCount of them get the servers and nothing else; if it is 0, the servers are spread over all workers. A site is never split.
+func NewWeighted(run *plan.Plan, weights []float64, serverWorkerCount int) (*Placement, error) {
+	workerCount := len(weights)
 	if serverWorkerCount < 0 || serverWorkerCount >= workerCount {
 		return nil, fmt.Errorf("server worker count is %d, expected 0 to %d, which leaves one of the %d workers for attendees", serverWorkerCount, workerCount-1, workerCount)
 	}
@@ -37,7 +43,7 @@ func New(run *plan.Plan, workerCount, serverWorkerCount int) (*Placement, error)
 		placement.assignHost(host, host*cmp.Or(serverWorkerCount, workerCount)/len(run.Servers))
 	}
 	units := listUnits(run)
-	capacities := divideWorkers(units, len(run.Scenario.Regions), workerCount-serverWorkerCount)
+	capacities := divideWorkers(units, len(run.Scenario.Regions), weights[serverWorkerCount:])
 	for _, unit := range units {
 		remaining := capacities[unit.region]
 		worker := slices.Index(remaining, slices.Max(remaining))
@@ -77,17 +83,21 @@ func listUnits(run *plan.Plan) (units []unit) {
 
 // divideWorkers returns the load that each region may put on each worker. A region gets consecutive
 // workers, so that a worker exchanges packets with few others, and shares those at its boundaries.
-func divideWorkers(units []unit, regionCount, workerCount int) [][]float64 {
+func divideWorkers(units []unit, regionCount int, weights []float64) [][]float64 {
 	boundaries := make([]float64, regionCount+1)
 	for _, unit := range units {
 		for region := unit.region; region < regionCount; region++ {
 			boundaries[region+1] += float64(unit.weight)
 		}
 	}
-	workerLoad, capacities := boundaries[regionCount]/float64(workerCount), make([][]float64, regionCount)
+	weightSums := []float64{0}
+	for worker, weight := range weights {
+		weightSums = append(weightSums, weightSums[worker]+weight)
+	}
+	loadPerWeight, capacities := boundaries[regionCount]/weightSums[len(weights)], make([][]float64, regionCount)
 	for region := range capacities {
-		for worker := range workerCount {
-			overlap := min(boundaries[region+1], float64(worker+1)*workerLoad) - max(boundaries[region], float64(worker)*workerLoad)
+		for worker := range weights {
+			overlap := min(boundaries[region+1], weightSums[worker+1]*loadPerWeight) - max(boundaries[region], weightSums[worker]*loadPerWeight)
 			capacities[region] = append(capacities[region], overlap)
 		}
 	}

@@ -15,6 +15,7 @@ import (
 
 	"example.com/meshrelay/internal/protocol/settings"
 	"example.com/meshrelay/internal/testbed/plan"
+	"example.com/meshrelay/internal/testbed/runner/machine"
 )
 
 // DefaultPort is the first port of a worker whose address names none.
@@ -26,8 +27,8 @@ type Config struct {
 	Settings settings.Settings
 	// Assignments holds the KEY=VALUE text that produced Settings, for the report.
 	Assignments []string
-	// Addresses has HOST or HOST:PORT for each worker. A worker uses PORT for TCP and UDP.
-	Addresses []string
+	// Hosts has each worker's machine. A worker uses the port of its address for TCP and UDP.
+	Hosts []machine.Host
 	// ServerWorkerCount is the number of workers, from the first on, that host only servers.
 	ServerWorkerCount int
 	// HasReverseProxy runs the servers without TLS, and answers every emulated TLS handshake at once.
@@ -51,7 +52,7 @@ type Config struct {
 
 // computeRunID hashes everything on which workers must agree.
 func (config *Config) computeRunID() (uint64, error) {
-	encoded, err := json.Marshal([]any{config.Plan.Scenario, config.Settings, config.Addresses, config.ServerWorkerCount, config.HasReverseProxy, config.StartTime.UnixNano()})
+	encoded, err := json.Marshal([]any{config.Plan.Scenario, config.Settings, config.Hosts, config.ServerWorkerCount, config.HasReverseProxy, config.StartTime.UnixNano()})
 	if err != nil {
 		return 0, fmt.Errorf("encode run: %w", err)
 	}
@@ -60,8 +61,9 @@ func (config *Config) computeRunID() (uint64, error) {
 }
 
 func (config *Config) resolveAddresses(ctx context.Context) ([]netip.AddrPort, error) {
-	resolved := make([]netip.AddrPort, len(config.Addresses))
-	for index, address := range config.Addresses {
+	resolved := make([]netip.AddrPort, len(config.Hosts))
+	for index := range config.Hosts {
+		address := config.Hosts[index].Address
 		host, portText, err := net.SplitHostPort(address)
 		if err != nil {
 			host, portText = address, strconv.Itoa(DefaultPort)

@@ -11,6 +11,7 @@ import (
 	"example.com/meshrelay/internal/base/node"
 	"example.com/meshrelay/internal/testbed/link"
 	"example.com/meshrelay/internal/testbed/plan"
+	"example.com/meshrelay/internal/testbed/runner/machine"
 	"example.com/meshrelay/internal/testbed/runner/part"
 )
 
@@ -61,7 +62,7 @@ func (echo *echoHost) ReceivePacket(at time.Duration, port uint16, source node.E
 func startEcho(t *testing.T, loopCount int) (*worker, [2]*echoHost) {
 	t.Helper()
 	run, _ := loadNetwork(t, 0.01)
-	created, err := newWorker(t.Context(), Config{Plan: run, Addresses: []string{"127.0.0.1"}, StartTime: time.Now().Add(-time.Second)})
+	created, err := newWorker(t.Context(), Config{Plan: run, Hosts: []machine.Host{{Address: "127.0.0.1", Weight: 1}}, StartTime: time.Now().Add(-time.Second)})
 	for range loopCount {
 		if err == nil {
 			_, err = created.addLoop(created.network)

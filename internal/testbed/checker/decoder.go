@@ -1,10 +1,8 @@
 package checker
 
 import (
-	"crypto/cipher"
 	"time"
 
-	"example.com/meshrelay/internal/base/suite"
 	"example.com/meshrelay/internal/link/session"
 	"example.com/meshrelay/internal/protocol/media/stripe"
 	"example.com/meshrelay/internal/protocol/wire"
@@ -232,39 +230,4 @@ func (shard *Shard) checkRefusal(host Host, body []byte) wire.Refusal {
 		shard.summary.Violations.addViolation(RescuePriority, shard.getTime(), host, "handled a refusal with a retry hint of %v, expected at least %v", refusal.RetryAfter, minRetryHint)
 	}
 	return refusal
-}
-
-// WrapSuite returns primitives that check the refusals which the attendee decrypts. A driver whose
-// packets are not readable gives them to the attendee.
-func (attendee *Attendee) WrapSuite(primitives suite.Suite) suite.Suite {
-	return observedSuite{primitives, attendee}
-}
-
-type observedSuite struct {
-	suite.Suite
-	attendee *Attendee
-}
-
-func (observed observedSuite) NewAEAD(key [32]byte) cipher.AEAD {
-	return observedCipher{observed.Suite.NewAEAD(key), observed.attendee}
-}
-
-type observedCipher struct {
-	cipher.AEAD
-	attendee *Attendee
-}
-
-func (observed observedCipher) Open(destination, nonce, ciphertext, additionalData []byte) ([]byte, error) {
-	result, err := observed.AEAD.Open(destination, nonce, ciphertext, additionalData)
-	if err != nil {
-		return nil, err
-	}
-	reader := wire.NewPacketReader(result[len(destination):])
-	for messageType, body, isPresent := reader.ReadMessage(); isPresent; messageType, body, isPresent = reader.ReadMessage() {
-		if messageType == wire.RefusalType {
-			observed.attendee.shard.checkRefusal(observed.attendee.record.Host, body)
-			observed.attendee.shard.getCurrentSecond(observed.attendee.record.Host)[rescueRefusals]++
-		}
-	}
-	return result, nil
 }

@@ -40,9 +40,10 @@ type Shard struct {
 	groups    [][]*group
 	streams   [][media.KindCount]*streamCache
 	attendees map[int32]*Attendee
-	// decoder is nil if packets are not readable.
-	decoder *packetDecoder
-	scratch []byte
+	// decoder is nil if packets are not readable, and encryptedEgress if they are.
+	decoder         *packetDecoder
+	encryptedEgress *encryptedEgress
+	scratch         []byte
 }
 
 // NewShard returns a shard that reads the testbed's clock with getTime. decodesPackets tells that
@@ -57,6 +58,8 @@ func (meeting *Meeting) NewShard(getTime func() time.Duration, decodesPackets bo
 	}
 	if shard.summary.HasDecodedPackets = decodesPackets; decodesPackets {
 		shard.decoder = newPacketDecoder(shard)
+	} else {
+		shard.encryptedEgress = &encryptedEgress{decoder: newPacketDecoder(shard)}
 	}
 	return shard
 }
@@ -94,6 +97,8 @@ func (shard *Shard) NotePacketSent(from, to Host, wireBytes int, packet []byte) 
 	}
 	if shard.decoder != nil {
 		shard.decoder.decodeSentPacket(from, to, wireBytes, packet)
+	} else if from.Role == RoleServer && to.Role == RoleAttendee {
+		shard.encryptedEgress.noteSentPacket(to, wireBytes, packet)
 	}
 }
 

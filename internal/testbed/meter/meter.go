@@ -95,7 +95,9 @@ func (observer *Observer) NotePacketSent(_ time.Duration, transfer *link.Transfe
 func (observer *Observer) NotePacketReceived(_ time.Duration, transfer *link.Transfer) {
 	to := observer.table.convertHost(&transfer.To)
 	if transfer.Data != nil {
-		observer.shard.NotePacketArrived(observer.table.convertHost(&transfer.From), to, transfer.Data)
+		from := observer.table.convertHost(&transfer.From)
+		observer.shard.NotePacketArrived(from, to, transfer.Data)
+		observer.shard.NoteEncryptedArrival(from, transfer.WireBytes, transfer.Data)
 	}
 	if transfer.IsStreamBlocked {
 		observer.shard.NoteStreamBlocked(to, observer.table.convertHost(&transfer.From))

@@ -27,6 +27,15 @@ func TestBenchRunLetsPagesSupplyEachOther(t *testing.T) {
 	if share := result.Classes["home"].EgressShare; !(share < 0.6) || result.PageBytes == 0 {
 		t.Errorf("the pages at home have an egress share of %v and a download of %d bytes, expected under 0.6 and above 0", share, result.PageBytes)
 	}
+	// Only packets that were lost or were still on their way have no cause.
+	causes := result.Total.EgressByCause
+	if sum := causes.Seeds + causes.Rescues + causes.Leases + causes.ServerFed + causes.Control; !(sum/result.Total.EgressShare > 0.9 && sum/result.Total.EgressShare < 1.1) ||
+		!(causes.TCP > 0 && causes.TCP < causes.Control && causes.Control < causes.Seeds+causes.ServerFed) {
+		t.Errorf("the causes of egress are %+v, expected mostly media, some of TCP's own bytes, and a sum within 10%% of %v", *causes, result.Total.EgressShare)
+	}
+	if !(result.Total.AttendeesPerServerCore > 0) {
+		t.Errorf("attendees per server core are %v, expected above 0", result.Total.AttendeesPerServerCore)
+	}
 }
 
 func checkBenchRun(t *testing.T, scenarioPath string) *report.Report {

@@ -1,6 +1,10 @@
 package main
 
-import "example.com/meshrelay/internal/testbed/runner/part"
+import (
+	"errors"
+
+	"example.com/meshrelay/internal/testbed/runner/part"
+)
 
 type benchMergeCommand struct {
 	Parts []string `arg:"" type:"path" help:"The workers' .part files, or directories that hold them at any depth."`
@@ -13,5 +17,5 @@ func (command *benchMergeCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	return writeReport(merged, command.Out)
+	return errors.Join(part.WriteTimeTable(merged, command.Out), writeReport(merged, command.Out))
 }

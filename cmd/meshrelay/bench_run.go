@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -43,7 +44,7 @@ func (command *benchRunCommand) Run(ctx context.Context) error {
 		return err
 	}
 	command.describeOverrides(merged.Extra)
-	return writeReport(merged, command.Out)
+	return errors.Join(part.WriteTimeTable(merged, command.Out), writeReport(merged, command.Out))
 }
 
 // formatArguments returns the arguments that select the same run.

@@ -4,15 +4,20 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 	"time"
 
+	"example.com/meshrelay/internal/protocol/settings"
 	"example.com/meshrelay/internal/testbed/checker"
 	"example.com/meshrelay/internal/testbed/plan"
 	"example.com/meshrelay/internal/testbed/report"
+	"example.com/meshrelay/internal/testbed/runner/sample"
+	"example.com/meshrelay/internal/testbed/runner/timetable"
 	"example.com/meshrelay/internal/testbed/scenario"
 )
 
@@ -24,6 +29,7 @@ const (
 	maxStartDelay = 500 * time.Millisecond
 	// maxListedCount bounds the workers and problems that a report lists.
 	maxListedCount = 20
+	timeTableKey   = "time"
 )
 
 // Merge returns the report of the parts in paths, which name files or directory trees. A missing part
@@ -37,18 +43,21 @@ func Merge(paths []string) (*report.Report, error) {
 	if err := json.Unmarshal(parts[0].Scenario, &source); err != nil {
 		return nil, fmt.Errorf("read scenario of part: %w", err)
 	}
-	meeting, err := checker.NewMeeting(checker.NewConfig(plan.New(&source)))
-	if err != nil {
+	run, relaySettings := plan.New(&source), settings.GetDefaults()
+	meeting, err := checker.NewMeeting(checker.NewConfig(run))
+	if err = cmp.Or(err, relaySettings.ApplyAssignments(parts[0].Settings)); err != nil {
 		return nil, err
 	}
 	summary := checker.NewSummary()
 	var problems []string
 	var lags Lags
+	var machines []timetable.Machine
 	for _, part := range parts {
 		decoded, err := checker.DecodeSummary(bytes.NewReader(part.Summary))
 		if err != nil {
 			return nil, fmt.Errorf("read part of worker %d: %w", part.Statistics.Worker, err)
 		}
+		machines = append(machines, part.describeMachine(meeting.MeasureWaits(decoded)))
 		summary.Merge(decoded)
 		lags.Merge(&part.Lags)
 		for _, problem := range part.Problems {
@@ -57,7 +66,7 @@ func Merge(paths []string) (*report.Report, error) {
 	}
 	extra, lostShare := summarizeWorkers(parts, &lags)
 	extra["warmup_s"], extra["duration_s"] = source.Warmup.Seconds(), source.Duration.Seconds()
-	extra["reverse_proxy"] = parts[0].HasReverseProxy
+	extra["reverse_proxy"], extra[timeTableKey] = parts[0].HasReverseProxy, timetable.New(run, relaySettings, machines)
 	if len(problems) > 0 {
 		extra["failures"] = slices.Clone(problems[:min(len(problems), maxListedCount)])
 	}
@@ -78,6 +87,22 @@ func Merge(paths []string) (*report.Report, error) {
 		merged.MarkInvalid(problem)
 	}
 	return merged, nil
+}
+
+// WriteTimeTable writes time.md to directory. merged is a result of Merge.
+func WriteTimeTable(merged *report.Report, directory string) error {
+	table, _ := merged.Extra[timeTableKey].(*timetable.Table)
+	if err := errors.Join(os.MkdirAll(directory, 0o750), os.WriteFile(filepath.Join(directory, "time.md"), []byte(table.FormatMarkdown()), 0o600)); err != nil {
+		return fmt.Errorf("write the table of times: %w", err)
+	}
+	return nil
+}
+
+func (part *Part) describeMachine(waits checker.Waits) timetable.Machine {
+	return timetable.Machine{
+		Worker: part.Statistics.Worker, Address: part.Statistics.Address, CoreCount: part.Statistics.CoreCount, ServerCount: part.Statistics.ServerCount,
+		Waits: waits, Samples: part.Samples, ReadTime: part.ReadTime, RecordedBytes: part.RecordedBytes, HasFailed: len(part.Problems) > 0,
+	}
 }
 
 // readParts returns at least one part, sorted by worker.
@@ -139,7 +164,7 @@ func summarizeWorkers(parts []*Part, lags *Lags) (extra map[string]any, lostShar
 		total.SentCount += worker.SentCount
 		total.ReceivedCount += worker.ReceivedCount
 		total.ClockErrorBound = max(total.ClockErrorBound, worker.ClockErrorBound)
-		workers = append(workers, workerFigures{worker, part.Lags.GetLateShare(ObservedLag), SumSamples(part.Samples).GetTimeShare(StealTime), part.Lags.getPercentiles(0.99)})
+		workers = append(workers, workerFigures{worker, part.Lags.GetLateShare(ObservedLag), sample.Sum(part.Samples...).GetTimeShare(sample.StealTime), part.Lags.getPercentiles(0.99)})
 	}
 	lostShare = float64(total.SentCount-total.ReceivedCount) / float64(max(total.SentCount, 1))
 	slices.SortStableFunc(workers, func(left, right workerFigures) int { return cmp.Compare(right.LateShare, left.LateShare) })

@@ -11,6 +11,8 @@ import (
 	"os"
 	"path/filepath"
 	"time"
+
+	"example.com/meshrelay/internal/testbed/runner/sample"
 )
 
 const (
@@ -36,7 +38,10 @@ type Part struct {
 	Statistics Statistics
 	Lags       Lags
 	// Samples has the increase of the counters in each second of the run.
-	Samples []Sample
+	Samples []sample.Sample
+	// ReadTime is how long the worker took to read the RecordedBytes of its servers.
+	ReadTime      time.Duration
+	RecordedBytes int64
 	// Problems lists the failures of the worker and its servers. Each makes the run invalid.
 	Problems []string
 	// StartDelay is how long after the start time the worker was ready, or negative.
@@ -46,6 +51,7 @@ type Part struct {
 // Statistics describes the testbed's own work in one worker.
 type Statistics struct {
 	Worker        int     `json:"worker"`
+	Address       string  `json:"address"`
 	AttendeeCount int     `json:"attendee_count"`
 	ServerCount   int     `json:"server_count"`
 	CoreCount     int     `json:"core_count"`

@@ -263,16 +263,17 @@ func (process *serverProcess) finishRun(shard *checker.Shard) {
 }
 
 // readRecording passes the server's recording to shard, unless an event has left the server down.
-func (process *serverProcess) readRecording(ctx context.Context, shard *checker.Shard) error {
+func (process *serverProcess) readRecording(ctx context.Context, shard *checker.Shard) (byteCount int64, err error) {
 	if process.isKilled {
-		return nil
+		return 0, nil
 	}
-	err := archive.ReadDirectories(ctx, provision.MeetingName, []fs.FS{os.DirFS(process.getDiskPath())}, func(chunk media.Chunk) error {
+	err = archive.ReadDirectories(ctx, provision.MeetingName, []fs.FS{os.DirFS(process.getDiskPath())}, func(chunk media.Chunk) error {
 		shard.NoteRecordedChunk(chunk)
+		byteCount += int64(len(chunk.Body))
 		return nil
 	})
 	if err != nil {
-		return fmt.Errorf("read the recording of %s: %w", process.name, err)
+		return byteCount, fmt.Errorf("read the recording of %s: %w", process.name, err)
 	}
-	return nil
+	return byteCount, nil
 }

@@ -1,4 +1,5 @@
-package part
+// Package sample reads the counters of a machine, and defines those that a worker adds to them.
+package sample
 
 // Counter is an index of Sample.
 type Counter int
@@ -18,7 +19,7 @@ const (
 	ServerTime
 	// SentKilobytes is the traffic of the machine's busiest network device.
 	SentKilobytes
-	// StageCount counts the stages of packets, LateCount those whose ObservedLag is above LateThreshold, and BacklogCount those whose RealTimeLag is.
+	// StageCount counts the stages of packets, LateCount those whose observed lag is above the limit, and BacklogCount those whose lag in real time is.
 	StageCount
 	LateCount
 	BacklogCount
@@ -43,8 +44,13 @@ func (sample Sample) GetTimeShare(counter Counter) float64 {
 	return float64(sample[counter]) / float64(max(sample[UserTime]+sample[KernelTime]+sample[DiskTime]+sample[StealTime]+sample[IdleTime], 1))
 }
 
-// SumSamples adds increases.
-func SumSamples(samples []Sample) (sum Sample) {
+// GetStageShare returns counter over StageCount, or 0 for an empty sample.
+func (sample Sample) GetStageShare(counter Counter) float64 {
+	return float64(sample[counter]) / float64(max(sample[StageCount], 1))
+}
+
+// Sum adds samples.
+func Sum(samples ...Sample) (sum Sample) {
 	for _, sample := range samples {
 		for counter, value := range sample {
 			sum[counter] += value

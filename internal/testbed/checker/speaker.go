@@ -37,6 +37,8 @@ type streamLog struct {
 	Frames       []numberedFrame
 	Chunks       []sentChunk
 	PayloadBytes int64
+	// Headers has the header of each frame's first chunk, for PackSummary. It is empty if packets are decoded.
+	Headers []media.Header
 	// StartTime is when the first frame was numbered. A program holds its frames until it has reached a server.
 	StartTime time.Duration
 	// Computer is that of the Speaker that sent the stream.
@@ -115,8 +117,11 @@ func (speaker *Speaker) NoteFrameSent(_ clock.Instant, stream media.StreamID, fi
 	}
 	log.Frames = append(log.Frames, numberedFrame{descriptor.Index, firstCounter, uint16(len(bodies)), descriptor.IsKey})
 	log.PayloadBytes += int64(len(frame.Payload))
-	for _, body := range bodies {
+	for index, body := range bodies {
 		header, _, _ := media.ParseBody(body) // An invalid body fails where it is played.
+		if index == 0 && speaker.shard.decoder == nil {
+			log.Headers = append(log.Headers, header)
+		}
 		log.Chunks = append(log.Chunks, sentChunk{Checksum: crc32.ChecksumIEEE(body), IsMarked: header.Mark != media.OnAir})
 	}
 }

@@ -14,7 +14,7 @@ import (
 )
 
 // summaryVersion changes with every change to the fields of Summary or their meaning.
-const summaryVersion = 9
+const summaryVersion = 10
 
 // The counters of one second. Frames count at their capture time and bytes when they are sent or played.
 const (
@@ -133,6 +133,8 @@ type Summary struct {
 	Arrivals []audioArrival
 	Sent     map[media.StreamID]*streamLog
 	Recorded map[media.StreamID][]recordedChunk
+	// RecordedRuns replaces Recorded between PackSummary and UnpackSummaries.
+	RecordedRuns map[media.StreamID][]recordedRun
 	// Aired has the slots that each region's attendees played, if the run has commands.
 	Aired map[airedKey]slotSet
 	// Served has the same slots by the region of the attendee's primary server.

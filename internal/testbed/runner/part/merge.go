@@ -48,17 +48,17 @@ func Merge(paths []string) (*report.Report, error) {
 	if err = cmp.Or(err, relaySettings.ApplyAssignments(parts[0].Settings)); err != nil {
 		return nil, err
 	}
+	summaries, err := decodeSummaries(meeting, parts)
+	if err != nil {
+		return nil, err
+	}
 	summary := checker.NewSummary()
 	var problems []string
 	var lags Lags
 	var machines []timetable.Machine
-	for _, part := range parts {
-		decoded, err := checker.DecodeSummary(bytes.NewReader(part.Summary))
-		if err != nil {
-			return nil, fmt.Errorf("read part of worker %d: %w", part.Statistics.Worker, err)
-		}
-		machines = append(machines, part.describeMachine(meeting.MeasureWaits(decoded)))
-		summary.Merge(decoded)
+	for index, part := range parts {
+		machines = append(machines, part.describeMachine(meeting.MeasureWaits(summaries[index])))
+		summary.Merge(summaries[index])
 		lags.Merge(&part.Lags)
 		for _, problem := range part.Problems {
 			problems = append(problems, fmt.Sprintf("worker %d: %s", part.Statistics.Worker, problem))
@@ -87,6 +87,18 @@ func Merge(paths []string) (*report.Report, error) {
 		merged.MarkInvalid(problem)
 	}
 	return merged, nil
+}
+
+func decodeSummaries(meeting *checker.Meeting, parts []*Part) (summaries []*checker.Summary, err error) {
+	for _, part := range parts {
+		decoded, err := checker.DecodeSummary(bytes.NewReader(part.Summary))
+		if err != nil {
+			return nil, fmt.Errorf("read part of worker %d: %w", part.Statistics.Worker, err)
+		}
+		summaries = append(summaries, decoded)
+	}
+	meeting.UnpackSummaries(summaries)
+	return summaries, nil
 }
 
 // WriteTimeTable writes time.md to directory. merged is a result of Merge.

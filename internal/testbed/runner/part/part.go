@@ -33,7 +33,7 @@ type Part struct {
 	Settings []string
 	// HasReverseProxy is true if the servers ran without TLS.
 	HasReverseProxy bool
-	// Summary is an encoded checker.Summary.
+	// Summary is a packed and encoded checker.Summary.
 	Summary    []byte
 	Statistics Statistics
 	Lags       Lags

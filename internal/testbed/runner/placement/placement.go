@@ -9,9 +9,6 @@ import (
 	"example.com/meshrelay/internal/testbed/plan"
 )
 
-// speakerWeight is a speaker's load in attendees.
-const speakerWeight = 3
-
 // Placement is the assignment of every host.
 type Placement struct {
 	// Workers and Slots are indexed by host. A slot is the host's index among those of its worker.
@@ -42,6 +39,10 @@ func NewWeighted(run *plan.Plan, weights []float64, serverWorkerCount int) (*Pla
 	for host := range run.Servers {
 		placement.assignHost(host, host*cmp.Or(serverWorkerCount, workerCount)/len(run.Servers))
 	}
+	// A speaker exchanges packets only with servers. Its log is a large share of a part, so each gets another worker.
+	for index := range run.Speakers {
+		placement.assignHost(run.GetSpeakerHost(index), serverWorkerCount+index%(workerCount-serverWorkerCount))
+	}
 	units := listUnits(run)
 	capacities := divideWorkers(units, len(run.Scenario.Regions), weights[serverWorkerCount:])
 	for _, unit := range units {
@@ -60,11 +61,8 @@ func (placement *Placement) assignHost(host, worker int) {
 	placement.Hosts[worker] = append(placement.Hosts[worker], host)
 }
 
-// listUnits returns the speakers, sites and other attendees, heaviest first.
+// listUnits returns the sites and the other attendees, heaviest first.
 func listUnits(run *plan.Plan) (units []unit) {
-	for index, speaker := range run.Speakers {
-		units = append(units, unit{speaker.Region, speakerWeight, []int{run.GetSpeakerHost(index)}})
-	}
 	for _, site := range run.Sites {
 		hosts := make([]int, len(site.Attendees))
 		for index, attendee := range site.Attendees {

@@ -1,6 +1,8 @@
 package placement_test
 
 import (
+	"math"
+	"slices"
 	"testing"
 
 	"example.com/meshrelay/internal/testbed/link"
@@ -52,4 +54,23 @@ func TestPlacementIsBalancedAndKeepsSitesWhole(t *testing.T) {
 	if _, err := placement.New(run, 3, 3); err == nil {
 		t.Error("New accepted 3 server workers of 3, expected an error")
 	}
+}
+
+func TestPlacementFollowsTheWeightsAndSpreadsTheSpeakers(t *testing.T) {
+	source, err := scenario.Load("../../../../scenarios/all-hands.yaml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	run, weights := plan.New(source), slices.Repeat([]float64{1, 3, 4}, 20)
+	placed, err := placement.NewWeighted(run, weights, 3)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for worker := 3; worker < len(weights); worker++ {
+		hosts, expected := placed.Hosts[worker], float64(len(run.Attendees))*weights[worker]/(19*8)
+		if math.Abs(float64(len(hosts))-expected) > 5 || hosts[1] < run.GetAttendeeHost(0) {
+			t.Errorf("worker %d has %d hosts, from %v on, expected about %.0f with at most one speaker", worker, len(hosts), hosts[:2], expected)
+		}
+	}
+	checkSitesAreWhole(t, run, placed)
 }

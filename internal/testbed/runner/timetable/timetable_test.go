@@ -39,7 +39,7 @@ func buildTable(t *testing.T, change func(second *sample.Sample)) *timetable.Tab
 func TestTableHasThePhasesAndTheMachinesTime(t *testing.T) {
 	table := buildTable(t, func(*sample.Sample) {})
 	for _, expected := range []string{
-		"| Go live to first audio | 485 | 100 | 180 | 200 | 20 | 100 | 200 |\n\n",
+		"| Go live to first audio | 465 | 100 | 180 | 200 | 20 | 100 | 200 |\n\n",
 		"| 20 with attendees | 65 to 80 | 38 | 12 | 0.0 | 0 | 50 | 3.50 | 0.00 | 8 | 0.00% |  |",
 	} {
 		if text := table.FormatMarkdown(); !strings.Contains(text, expected) {

@@ -53,11 +53,24 @@ func TestServerWithdrawsOnlyIfItStallsMuchMoreOftenThanAllSiblings(t *testing.T)
 				network.startStalls(network.servers[index], &test.patterns[index])
 			}
 			if test.isWithdrawn {
-				network.RunFor(20 * time.Second)
+				network.RunFor(30 * time.Second)
 			}
 			network.checkWithdrawals(time.Minute, [serverCount]bool{test.isWithdrawn})
 		})
 	}
+}
+
+func TestNoServerWithdrawsIfAllStallAtRandomAndEquallyOften(t *testing.T) {
+	const meanInterval = 20 * time.Second // Chance sets the counts furthest apart at about this rate.
+	network := startNetwork(t, 1, 0)
+	for _, server := range network.servers {
+		network.repeat(time.Second, func() {
+			if network.random.Float64() < 1/meanInterval.Seconds() {
+				server.stallEnd = network.Now.Add(frequentStalls.duration)
+			}
+		})
+	}
+	network.checkWithdrawals(time.Hour, [serverCount]bool{})
 }
 
 // startWithdrawal returns a region whose server 0 has withdrawn, and the stalls of each server.
@@ -66,7 +79,7 @@ func startWithdrawal(t *testing.T) (*network, *[serverCount]stallPattern) {
 	for index := range patterns {
 		network.startStalls(network.servers[index], &patterns[index])
 	}
-	network.RunFor(6 * time.Second)
+	network.RunFor(8 * time.Second)
 	network.checkWithdrawals(time.Second, [serverCount]bool{true})
 	return network, patterns
 }

@@ -143,3 +143,14 @@ func TestApplyScaleRoundsAttendeeCountsUp(t *testing.T) {
 		}
 	}
 }
+
+func TestInvalidProcessStallIsRefused(t *testing.T) {
+	for keys, expected := range map[string]string{
+		"scope: rack, min: 1s, max: 1s": `process_stalls[0].scope is "rack"`,
+		"scope: page, min: 2s, max: 1s": `process_stalls[0].max is "1s", expected a duration from 2s`,
+	} {
+		if _, err := parseDerived("process_stalls: [{share: 1%, interval: 1s, " + keys + "}]"); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("%s gives the error %v, expected %q", keys, err, expected)
+		}
+	}
+}

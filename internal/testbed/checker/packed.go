@@ -25,9 +25,11 @@ func extendRunChecksum(runChecksum, chunkChecksum uint32) uint32 {
 	return crc32.Update(runChecksum, crc32.IEEETable, binary.BigEndian.AppendUint32(nil, chunkChecksum))
 }
 
-// PackSummary rewrites the logs of speakers and recordings so that they compress well, since a checksum for each chunk would take
-// megabytes. Only Encode and UnpackSummaries may follow. It rounds save times up to 1 ms.
+// PackSummary rewrites summary so that it compresses well; a checksum for each chunk alone would take megabytes. Only Encode and
+// UnpackSummaries may follow. It rounds save and arrival times up, and keeps the bytes of a class only for whole seconds.
 func (meeting *Meeting) PackSummary(summary *Summary) {
+	summary.packGroups()
+	summary.packArrivals()
 	for stream, log := range summary.Sent {
 		meeting.togglePredictedChecksums(stream, log)
 		for index := range log.Chunks {
@@ -58,6 +60,8 @@ func (meeting *Meeting) PackSummary(summary *Summary) {
 func (meeting *Meeting) UnpackSummaries(summaries []*Summary) {
 	sent := map[media.StreamID]*streamLog{}
 	for _, summary := range summaries {
+		summary.unpackGroups()
+		summary.unpackArrivals()
 		for stream, log := range summary.Sent {
 			log.applyDifferences(1)
 			for index := range log.Chunks {

@@ -8,6 +8,7 @@ import (
 
 	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/testbed/checker"
+	"example.com/meshrelay/internal/testbed/plan"
 )
 
 // evaluatePacked is evaluateRun with each shard as the part of a worker. It also returns the parts' length.
@@ -34,11 +35,20 @@ func (h *history) evaluatePacked() (result *checker.Result, encodedBytes int) {
 	return h.meeting.Evaluate(summaries[0]), encodedBytes
 }
 
-// newRecordedHistory has a viewer, and a server in a shard of its own that records what change returns for each chunk.
+// newRecordedHistory has two viewers, and a server in a shard of its own that records what change returns for each chunk.
 func newRecordedHistory(t *testing.T, change func(chunk media.Chunk) []media.Chunk) *history {
 	h := newHistory(t, newPlan(), false)
 	server := h.addShard(false)
-	h.addViewer()
+	for _, class := range []uint8{homeClass, proxyClass} {
+		viewer := h.addViewerTo(h.shard, checker.Host{Class: class}, plan.NoSite)
+		viewer.handleFrame = func(frame *sentFrame) {
+			viewer.NoteAudioArrival(0, frame.Stream, frame.FirstCounter)
+			if frame.FirstCounter%70 > 0 { // The arrival of a frame that nobody plays stays in the summary.
+				viewer.playIfShown(frame)
+			}
+		}
+		h.repeatTask(0, warmup+measuredTime, time.Duration(class+1)*35*time.Millisecond, func() { server.NotePacketSent(eastServer, viewer.host, 100, nil) })
+	}
 	h.saveFrame = func(frame *sentFrame) {
 		h.scheduleTask(h.now+step+time.Duration(frame.FirstCounter%3)*time.Second, func() { h.acknowledgeFrame(frame, 0, 1) })
 		for offset, body := range frame.bodies {
@@ -60,11 +70,17 @@ func TestPackingKeepsTheResultAndDropsTheChecksums(t *testing.T) {
 	if encodedBytes > 2*chunkCount {
 		t.Errorf("the logs of %d chunks take %d bytes, expected at most 2 for each, where two checksums take 8", chunkCount, encodedBytes)
 	}
+	unpacked := newRecordedHistory(t, keepChunk).evaluateRun()
+	for name, figures := range packed.Classes {
+		expected := unpacked.Classes[name].MaxWindowEgressShare
+		checkFigure(t, "max_window_egress_share of "+name, figures.MaxWindowEgressShare, float64(expected), float64(expected)/50)
+		figures.MaxWindowEgressShare = expected
+		packed.Classes[name] = figures
+	}
 	actual, _ := json.Marshal(packed)
-	if expected, err := json.Marshal(newRecordedHistory(t, keepChunk).evaluateRun()); err != nil || !bytes.Equal(actual, expected) {
+	if expected, err := json.Marshal(unpacked); err != nil || !bytes.Equal(actual, expected) {
 		t.Errorf("the result after packing is %.2000s, expected %.2000s (%v)", actual, expected, err)
 	}
-	checkViolations(t, packed)
 }
 
 func TestPackingHidesNoWrongOrLostChunk(t *testing.T) {

@@ -23,6 +23,9 @@ const (
 	StageCount
 	LateCount
 	BacklogCount
+	// ReceivedCount counts the packets from other workers, and LateReceivedCount those whose lag is above the limit.
+	ReceivedCount
+	LateReceivedCount
 	// StartedCount counts the attendees that were started.
 	StartedCount
 	counterCount

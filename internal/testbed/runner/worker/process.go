@@ -38,6 +38,10 @@ const (
 	maxPortAttemptCount                     = 100
 )
 
+// serverNiceness applies to a server that has its worker to itself. The worker stands for the server's network, which does not
+// wait for the server's processors.
+const serverNiceness = 10
+
 // serverProcess runs `meshrelay server`, and applies the actions on its process and disk in order, on a
 // goroutine of its own.
 type serverProcess struct {
@@ -226,6 +230,9 @@ func (process *serverProcess) startProgram() error {
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 	if err := command.Start(); err != nil {
 		return err
+	}
+	if len(worker.placement.Hosts[worker.Index]) == 1 {
+		_ = syscall.Setpriority(syscall.PRIO_PGRP, command.Process.Pid, serverNiceness) // After a failure the run is only more likely to be invalid.
 	}
 	instance := &processInstance{command: command, exited: make(chan struct{})}
 	process.setRunning(instance)

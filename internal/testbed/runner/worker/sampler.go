@@ -32,6 +32,7 @@ func (loop *loop) publishCounters() {
 	var counters sample.Sample
 	counters[sample.StageCount], counters[sample.LateCount] = loop.lags[part.ObservedLag].CountAbove(part.LateThreshold)
 	_, counters[sample.BacklogCount] = loop.lags[part.RealTimeLag].CountAbove(part.LateThreshold)
+	counters[sample.ReceivedCount], counters[sample.LateReceivedCount] = loop.lags[part.TransferLag].CountAbove(part.LateThreshold)
 	counters[sample.StartedCount] = int64(loop.statistics.AttendeeCount)
 	loop.published.Store(&counters)
 }

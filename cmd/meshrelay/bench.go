@@ -23,6 +23,7 @@ type benchCommand struct {
 	Workloads        benchWorkloadsCommand        `cmd:"" help:"Simulate random audiences, networks and faults, and expect the quality that is due."`
 	Plot             benchPlotCommand             `cmd:"" help:"Overlay the timelines of several reports in one SVG image."`
 	Probe            benchProbeCommand            `cmd:"" help:"Measure this machine's speed and stalls under load."`
+	Place            benchPlaceCommand            `cmd:"" help:"Select and weight machines by their probes, and print the hosts file."`
 	Worker           benchWorkerCommand           `cmd:"" help:"Run one machine's part of a scenario on real sockets."`
 	Merge            benchMergeCommand            `cmd:"" help:"Write the report from the parts of all workers."`
 }

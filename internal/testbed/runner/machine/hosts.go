@@ -32,3 +32,12 @@ func ParseHosts(text string) (hosts []Host, err error) {
 	}
 	return hosts, nil
 }
+
+// FormatHosts returns the text that ParseHosts reads.
+func FormatHosts(hosts []Host) string {
+	var text strings.Builder
+	for _, host := range hosts {
+		fmt.Fprintf(&text, "%s %.3g\n", host.Address, host.Weight)
+	}
+	return text.String()
+}

@@ -1,8 +1,6 @@
 // Package machine measures the machines of a run on sockets, and selects and weights them.
 package machine
 
-import "slices"
-
 // Probe is the result of RunProbe.
 type Probe struct {
 	// Address is the machine's HOST or HOST:PORT.
@@ -12,13 +10,6 @@ type Probe struct {
 	Speed float64 `json:"speed"`
 	// LateShare is the share of events that a loop would run over part.LateThreshold late, because its processor did not run.
 	LateShare float64 `json:"late_share"`
-}
-
-// getMedian sorts values, and returns 0 if there are none.
-func getMedian(values []int) int {
-	if len(values) == 0 {
-		return 0
-	}
-	slices.Sort(values)
-	return values[len(values)/2]
+	// StealShare is the share of the processors' time in which they waited for their host.
+	StealShare float64 `json:"steal_share"`
 }

@@ -2,6 +2,7 @@ package cell_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -79,7 +80,7 @@ func TestOfficeRelayIsNoAttendeeAndEarnsNothing(t *testing.T) {
 	}
 }
 
-func TestOnlyAnOfficeRelayIsRefusedWhenItsTokenExpires(t *testing.T) {
+func TestOfficeRelayAndPersonAreRefusedWhenTheirTokensExpire(t *testing.T) {
 	meeting := servertest.StartMeeting(t, 1)
 	expiry := time.Date(2030, 1, 1, 0, 0, 10, 0, time.UTC) // 10 s after the calendar time of servertest.
 	expiring := meeting.StartAttendee(meeting.IssueToken(auth.Claims{Subject: "berlin", Role: auth.Relay, Expiry: expiry}))
@@ -100,5 +101,9 @@ func TestOnlyAnOfficeRelayIsRefusedWhenItsTokenExpires(t *testing.T) {
 		}
 	}
 	checkAudio([3]bool{true, true, true})
-	checkAudio([3]bool{false, true, true})
+	meeting.WallClockOffset = 10 * time.Second
+	checkAudio([3]bool{false, true, false})
+	if refusal := person.GetStatus().Refusal; !strings.Contains(refusal, auth.ErrExpired.Error()) {
+		t.Errorf("the person's refusal is %q, expected %q", refusal, auth.ErrExpired)
+	}
 }

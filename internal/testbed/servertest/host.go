@@ -65,7 +65,7 @@ func (meeting *Meeting) addHostAt(address netip.AddrPort, usesWire bool) *Host {
 func (host *Host) newEnvironment() node.Environment {
 	return node.Environment{
 		Network: host, Mailbox: host, Disk: host, Suite: host, Random: host.meeting.Random, RetainBytes: bytes.Clone, Logger: slog.New(slog.DiscardHandler),
-		Entropy: rand.NewChaCha8([32]byte([]byte(fmt.Sprintf("%32d", host.meeting.Random.Uint64())))), GetWallTime: func() time.Time { return wallTime },
+		Entropy: rand.NewChaCha8([32]byte([]byte(fmt.Sprintf("%32d", host.meeting.Random.Uint64())))), GetWallTime: func() time.Time { return wallTime.Add(host.meeting.WallClockOffset) },
 	}
 }
 

@@ -43,6 +43,9 @@ var wallTime = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 
 // Meeting is one region with one speaker, all of whose frames are key frames.
 type Meeting struct {
+	// WallClockOffset is added to the calendar time, which otherwise stands still.
+	WallClockOffset time.Duration
+
 	testutil.Scheduler[clock.Instant]
 	Random  *rand.Rand
 	Servers [serverCount]Server

@@ -75,3 +75,10 @@ picture never made.
 
 The script opens event streams that count as pages which play nothing, and scales the audio share by a constant to remove them. Without faults, that gave 0.976 to 1.053 where 1.000 was due.
 Without those streams and the factor, the same seed had no deviation above the tolerance of 0.01. Its viewers use WHEP, so their share is `whep_audio_sent`, and `audio_on_time` is null.
+
+## A gap is not an audience of 0
+
+The others copy a server's figures every 10 s. After a kill, its attendees were in no figures from the last copy until their failover: 9 s in the test, during which they played on.
+The plots drew 0. A gap now starts where a run stops sampling with people present, and ends when 90% of those who return have returned. The last of them would be a worse mark, since
+with churn somebody always leaves and comes back. The timeline omits those steps. Filling them with the last audience was rejected: nobody has counted it.
+The live plot cannot know who will return, so it omits the 15 s after a server with attendees has stopped answering.

@@ -1,7 +1,6 @@
 package statistics
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -16,7 +15,7 @@ const minOutageSeconds = 5
 func groupByServingRegion(parts []*Part) map[string]audience {
 	audiences := map[string]audience{}
 	for _, part := range parts {
-		region := cmp.Or(part.HostRegion, part.Region)
+		region := part.getServingRegion()
 		if audiences[region] == nil {
 			audiences[region] = audience{}
 		}
@@ -30,7 +29,7 @@ func groupByServingRegion(parts []*Part) map[string]audience {
 // listOutages returns a warning for each interval in which no server of region recorded, and before which people were present.
 // audiences is the result of groupByServingRegion. endSecond is the end of the report.
 func listOutages(region string, parts []*Part, audiences map[string]audience, endSecond int64) (warnings []string) {
-	regionParts := slices.DeleteFunc(slices.Clone(parts), func(part *Part) bool { return cmp.Or(part.HostRegion, part.Region) != region })
+	regionParts := slices.DeleteFunc(slices.Clone(parts), func(part *Part) bool { return part.getServingRegion() != region })
 	var spans []Span
 	for _, part := range regionParts {
 		spans = append(spans, part.LiveSpans...)

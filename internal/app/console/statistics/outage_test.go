@@ -21,11 +21,51 @@ func TestOutageOfAllServersIsAGapAndAWarning(t *testing.T) {
 	if !strings.Contains(strings.Join(report.Warnings, ""), "count that time as missed") {
 		t.Errorf("warnings are %q, expected them to say that the shares include the outage", report.Warnings)
 	}
-	gapPoints := slices.DeleteFunc(slices.Clone(report.Timeline), func(point statistics.Point) bool {
-		return point.AttendeeCount > 0 || point.EgressRate > 0 || point.AudioOnTime != nil
-	})
-	if len(gapPoints) != 2 || gapPoints[1].Time-gapPoints[0].Time < 36 {
-		t.Errorf("the points without figures are %+v, expected one at each end of the outage", gapPoints)
+	checkGap(t, report.Timeline, 1, 40)
+}
+
+// checkGap fails unless all points have attendeeCount, and one of them follows a gap of gapSeconds, rounded up to whole steps.
+func checkGap(t *testing.T, points []statistics.Point, attendeeCount, gapSeconds float64) {
+	t.Helper()
+	const stepSeconds = 2
+	var distances []float64
+	for index, point := range points {
+		if point.AttendeeCount != attendeeCount {
+			t.Errorf("point %d has %v attendees, expected %v", index, point.AttendeeCount, attendeeCount)
+		}
+		if point.IsAfterGap {
+			distances = append(distances, point.Time-points[index-1].Time)
+		}
+	}
+	if len(distances) != 1 || distances[0] < gapSeconds || distances[0] > gapSeconds+3*stepSeconds {
+		t.Errorf("the points around the gaps are %v s apart, expected one gap of %v s", distances, gapSeconds)
+	}
+}
+
+func TestTimeFromAKilledServersLastFiguresToTheFailoverIsAGap(t *testing.T) {
+	ann, bob := cell.Attendee{Subject: "ann"}, cell.Attendee{Subject: "bob"}
+	killed, survivor := newRun("europe-1", startSecond), newRun("europe-2", startSecond)
+	killed.addSeconds(20, ann)
+	survivor.addSeconds(32, bob)
+	survivor.addSeconds(20, ann, bob)
+	report := buildReport(killed, survivor)
+	checkGap(t, report.Timeline, 2, 12)
+	if expected := "Server europe-1 has no figures for 12 s"; len(report.Warnings) != 1 || !strings.Contains(report.Warnings[0], expected) {
+		t.Errorf("warnings are %q, expected one with %q", report.Warnings, expected)
+	}
+	projection := statistics.Projection{IsTimelineOnly: true}
+	checkGap(t, statistics.BuildTimeline([]*statistics.Part{killed.GetPart(projection), survivor.GetPart(projection)}, statistics.Scope{Region: "europe"}, 0.25), 2, 12)
+}
+
+func TestDepartureFromARunningServerIsNoGap(t *testing.T) {
+	ann, server := cell.Attendee{Subject: "ann"}, newRun("europe-1", startSecond)
+	server.addSeconds(10, ann)
+	server.addSeconds(10)
+	server.addSeconds(10, ann)
+	points := buildReport(server).Timeline
+	if slices.ContainsFunc(points, func(point statistics.Point) bool { return point.IsAfterGap }) ||
+		!slices.ContainsFunc(points, func(point statistics.Point) bool { return point.AttendeeCount == 0 }) {
+		t.Errorf("the points are %+v, expected an audience of 0 and no gap", points)
 	}
 }
 

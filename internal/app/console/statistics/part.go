@@ -1,6 +1,7 @@
 package statistics
 
 import (
+	"cmp"
 	"encoding/base64"
 	"maps"
 	"net/netip"
@@ -89,10 +90,12 @@ type Part struct {
 
 // Projection selects what a reader needs of a Part. The zero value selects everything.
 type Projection struct {
-	// IsTimelineOnly selects Total, the timeline of Site unless that is nil, and the spans of that scope under hashed subjects.
+	// IsTimelineOnly selects Total, LiveSpans, the timeline of Site unless that is nil, and the spans of that scope under hashed subjects.
 	IsTimelineOnly bool    `json:"is_timeline_only"`
 	Site           *string `json:"site"`
 }
+
+func (header *Header) getServingRegion() string { return cmp.Or(header.HostRegion, header.Region) }
 
 func (header *Header) hasSamples() bool { return header.FirstSecond != 0 }
 
@@ -121,7 +124,7 @@ func (part *Part) applyProjection(projection Projection) *Part {
 	if !projection.IsTimelineOnly {
 		copied.IsTruncated, copied.RecordingFaultSeconds = part.IsTruncated, maps.Clone(part.RecordingFaultSeconds)
 		copied.Regions, copied.Actions = part.Regions, part.Actions
-		copied.LiveSpans, copied.HasEnded = slices.Clone(part.LiveSpans), part.HasEnded
 	}
+	copied.LiveSpans, copied.HasEnded = slices.Clone(part.LiveSpans), part.HasEnded
 	return copied
 }

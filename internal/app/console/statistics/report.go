@@ -1,7 +1,6 @@
 package statistics
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -136,12 +135,13 @@ func BuildReport(period Period, parts []*Part, capShare float64) *Report {
 			audiences[part.Region].addRecord(part, &part.Attendees[index])
 		}
 	}
-	total := selectSeries(parts, Scope{}, everyone)
-	report.Total, report.Timeline = buildRow(parts, Scope{}, everyone, capShare), total.getPoints(capShare)
+	total, gaps := selectSeries(parts, Scope{}, everyone), findGaps(allParts, everyone)
+	report.Total, report.Timeline = buildRow(parts, Scope{}, everyone, capShare), total.getPoints(capShare, gaps)
 	if len(parts) > 0 {
 		report.Start, report.End = time.Unix(total.firstSecond, 0).UTC(), time.Unix(total.lastSecond+1, 0).UTC()
 	}
 	report.Warnings = append(report.Warnings, listUnsampledTimes(allParts, hostedAudiences, report.End.Unix())...)
+	report.Warnings = append(report.Warnings, listGapWarnings(allParts, gaps)...)
 	for _, region := range slices.Sorted(maps.Keys(partsByRegion)) {
 		report.Warnings = append(report.Warnings, listOutages(region, parts, hostedAudiences, report.End.Unix())...)
 		report.addRegion(parts, region, partsByRegion[region], audiences[region])
@@ -155,7 +155,7 @@ func listWarnings(parts []*Part) []string {
 	for _, part := range parts {
 		// A run that started after the end, as after a restore, has a Part with only the Actions.
 		if len(part.LiveSpans) > 0 || part.hasSamples() || part.IsFromVersion1 {
-			hasPart[cmp.Or(part.HostRegion, part.Region)] = true
+			hasPart[part.getServingRegion()] = true
 		}
 	}
 	for _, part := range selectPartsWithSamples(parts) {
@@ -256,7 +256,7 @@ func buildRow(parts []*Part, scope Scope, people audience, capShare float64) Row
 	if selected.occupancy != nil {
 		row.PeakCount = selected.occupancy.getPeak()
 	} else {
-		for _, point := range selected.getPoints(capShare) {
+		for _, point := range selected.getPoints(capShare, nil) {
 			row.PeakCount = min(max(row.PeakCount, int(math.Ceil(point.AttendeeCount))), row.PersonCount)
 		}
 	}

@@ -48,6 +48,8 @@ func (timeline *Timeline) clone() Timeline {
 type Point struct {
 	// Time is the Unix time of the middle of the step.
 	Time float64 `json:"time"`
+	// IsAfterGap is true if the steps before this one are omitted, because their figures lack the attendees of a server.
+	IsAfterGap bool `json:"is_after_gap,omitempty"`
 	Figures
 }
 
@@ -100,8 +102,8 @@ func (selected series) getFigures(capShare float64, start, end int64, byRegion m
 	return figures
 }
 
-// getPoints sums the timelines at the longest of their steps.
-func (selected series) getPoints(capShare float64) []Point {
+// getPoints sums the timelines at the longest of their steps, and omits the steps that overlap gaps.
+func (selected series) getPoints(capShare float64, gaps []gap) []Point {
 	step := int64(minStepSeconds)
 	for _, timelines := range selected.timelines {
 		for _, timeline := range timelines {
@@ -132,7 +134,7 @@ func (selected series) getPoints(capShare float64) []Point {
 		first, end := max(start, selected.firstSecond), min(start+step, selected.lastSecond+1)
 		points = append(points, Point{Time: float64(first+end) / 2, Figures: selected.getFigures(capShare, first, end, steps[start])})
 	}
-	return points
+	return removeGapPoints(points, step, gaps)
 }
 
 func addToMap(sums map[string]Counts, key string, counts Counts) {
@@ -143,7 +145,7 @@ func addToMap(sums map[string]Counts, key string, counts Counts) {
 
 // BuildTimeline returns the Figures of scope over time.
 func BuildTimeline(parts []*Part, scope Scope, capShare float64) []Point {
-	parts, people := selectPartsWithSamples(parts), audience{}
+	people := audience{}
 	for _, part := range parts {
 		for index := range part.Attendees {
 			record := &part.Attendees[index]
@@ -152,7 +154,7 @@ func BuildTimeline(parts []*Part, scope Scope, capShare float64) []Point {
 			}
 		}
 	}
-	return selectSeries(parts, scope, people).getPoints(capShare)
+	return selectSeries(selectPartsWithSamples(parts), scope, people).getPoints(capShare, findGaps(parts, people))
 }
 
 func selectPartsWithSamples(parts []*Part) []*Part {

@@ -1,7 +1,6 @@
 package statistics
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -15,7 +14,7 @@ func listUnsampledTimes(parts []*Part, audiences map[string]audience, endSecond 
 	var liveSpans []Span
 	spansByRegion, hasEnded := map[string][]Span{}, map[string]bool{}
 	for _, part := range parts {
-		if region := cmp.Or(part.HostRegion, part.Region); len(part.LiveSpans) > 0 {
+		if region := part.getServingRegion(); len(part.LiveSpans) > 0 {
 			liveSpans, spansByRegion[region] = append(liveSpans, part.LiveSpans...), append(spansByRegion[region], part.LiveSpans...)
 			hasEnded[region] = hasEnded[region] || part.HasEnded
 		}

@@ -7,7 +7,7 @@ const height = 140;
 const margin = { top: 8, right: 6, bottom: 20, left: 70 };
 
 /**
- * @typedef {import("./figures.js").Figures & {time: number, isAfterGap?: boolean}} Point
+ * @typedef {import("./figures.js").Figures & {time: number, is_after_gap?: boolean}} Point
  * @typedef {object} Plot
  * @property {string} title
  * @property {[string, (point: Point) => number | null][]} lines
@@ -69,7 +69,7 @@ function drawPlot(plot, points, [start, end], width) {
     const steps = line.map((value, index) => {
       if (value === null) return "";
       const position = `${getX(points[index].time).toFixed(1)} ${getY(value).toFixed(1)}`;
-      return (line[index - 1] ?? null) === null || points[index].isAfterGap ? `M${position}h0` : `L${position}`;
+      return (line[index - 1] ?? null) === null || points[index].is_after_gap ? `M${position}h0` : `L${position}`;
     });
     svg.append(createShape("path", { class: `line-${lineIndex}`, d: steps.join("") }));
   });

@@ -8,6 +8,7 @@ import { renderLog, setContent, syncChildren } from "./widgets.js";
 // A command among connected servers completes sooner, and should not flash a warning.
 const pendingWarningDelayMs = 1000;
 const notConnectedText = "Not connected";
+const notFoundText = "Not found";
 
 /**
  * @typedef {{id: string, is_in_effect: boolean, lacking_regions: string[], unapplied_servers: string[]}} Outcome
@@ -206,11 +207,12 @@ export class ControlPanel {
     const canBlock = query.includes("@") || !/\s/.test(query);
     const blockAdvice = canBlock ? "If this is the exact address in someone's link, you can block it." : "A name cannot be blocked. Search for the person's address, which Reports lists if they have attended.";
     setText("search-status", [
+      matches.length > 0 && `These are the states of ${formatTime(Date.now())}. Search again to update them.`,
       matches.length === 0 && `No connected participant matches. ${blockAdvice}`,
       response.headers.get("Has-More-Matches") === "true" && `These are the first ${matches.length} matches. Type more to find the others.`,
       unansweredCount > 0 && `${unansweredCount} of the servers did not answer, so their participants are missing.`,
     ].filter(Boolean).join(" "));
-    this.#matches = matches.length > 0 || !canBlock ? matches : [{ subject: query, name: "", region: notConnectedText, site: "", is_speaker: false }];
+    this.#matches = matches.length > 0 || !canBlock ? matches : [{ subject: query, name: "", region: unansweredCount > 0 ? notFoundText : notConnectedText, site: "", is_speaker: false }];
     this.#renderParticipants();
   }
 
@@ -228,13 +230,13 @@ export class ControlPanel {
     const createRow = () => createElement("li", "", createPerson(), createElement("button", ""));
     syncChildren(getElement("participants", HTMLElement), this.#matches, (match) => match.subject, createRow, (row, { subject, name, region, site, is_speaker, devices = [] }) => {
       const isRemoved = this.state?.removed_subjects?.includes(this.#normalSubjects.get(subject) ?? subject) ?? false;
-      const isConnected = region !== notConnectedText;
+      const isConnected = region !== notConnectedText && region !== notFoundText;
       const [verb, result] = isConnected ? ["Remove", "Removed"] : ["Block", "Blocked"];
       const nameWarning = !isConnected && !subject.includes("@") && "This is no email address. A person with this name is not blocked by it, and can join again.";
-      updatePerson(row.children[0], name || subject, [name !== "" && name !== subject && subject, is_speaker && "Speaker", region, site, nameWarning, ...devices.map(describeDevice)]);
+      updatePerson(row.children[0], name || subject, [name !== "" && name !== subject && subject, is_speaker && "Speaker", region, site, nameWarning, ...(isRemoved ? [] : devices.map(describeDevice))]);
       const effect = isConnected
         ? `The links of ${subject} stop working for this meeting, and peers disconnect within seconds.`
-        : `Nobody is connected as ${subject}. ${nameWarning || "A link with exactly this address will be refused for this meeting."}`;
+        : `Nobody is connected as ${subject}${region === notFoundText ? " on the servers that answered" : ""}. ${nameWarning || "A link with exactly this address will be refused for this meeting."}`;
       const question = { title: `${verb} ${name || subject}?`, text: `${effect} This cannot be undone.`, label: verb, isDangerous: true };
       const onClick = async () => (await askConfirmation(question)) && runCommand(() => this.#revokeSubject(subject, isConnected));
       const text = isRemoved ? result : verb;

@@ -11,13 +11,15 @@ const { formatCount, formatRate, formatShare } = figures;
 const recentSeconds = 300;
 // No line joins two points that are further apart, since no server answered in between.
 const maxPointGapSeconds = 10;
+// The attendees of a server that has stopped play on, and another server counts them within this time.
+const failoverSeconds = 15;
 const timelineIntervalSeconds = 10;
 // Further sites are reached through the filter.
 const maxSiteRowCount = 100;
 
 /**
  * @typedef {import("./figures.js").Figures & {name: string, sharing_counts: number[]}} ScopeState
- * @typedef {{name: string, state: string, error?: string, cap_waiting_count: number, problems?: {kind: string, subject: string, detail: string}[], recording: {health: string, is_stale: boolean, disk_error: string}}} ServerState
+ * @typedef {{name: string, state: string, error?: string, attendee_count: number, cap_waiting_count: number, problems?: {kind: string, subject: string, detail: string}[], recording: {health: string, is_stale: boolean, disk_error: string}}} ServerState
  * @typedef {ScopeState & {fallback_attendee_count: number, servers: ServerState[], sites: ScopeState[]}} RegionState
  * @typedef {{time: number, rehearsal: string, cap_share: number, total: ScopeState, regions: RegionState[]}} LiveState
  * @typedef {{region?: string, site?: string}} Scope
@@ -103,6 +105,8 @@ export class StatisticsPanel {
   #recent = new Map();
   /** @type {{points: Point[], requestTime: number, isLoading?: boolean}} The servers' history of the scope. */
   #timeline = { points: [], requestTime: 0 };
+  /** @type {Map<string, number>} When each server that has stopped or may stop last counted attendees. */
+  #audienceTimes = new Map();
 
   /** @param {import("./console_control.js").ControlPanel} control */
   constructor(control) {
@@ -120,16 +124,30 @@ export class StatisticsPanel {
     this.state = state;
     const addPoint = (/** @type {Scope} */ scope, /** @type {ScopeState} */ current) => {
       const points = this.#recent.get(getScopeKey(scope)) ?? [];
-      points.push({ ...current, time: state.time, isAfterGap: state.time - (points.at(-1)?.time ?? state.time) > maxPointGapSeconds });
+      points.push({ ...current, time: state.time, is_after_gap: state.time - (points.at(-1)?.time ?? state.time) > maxPointGapSeconds });
       while (points[0].time < state.time - recentSeconds) points.shift();
       this.#recent.set(getScopeKey(scope), points);
     };
-    if (state.regions.every(isComplete)) addPoint({}, state.total);
-    for (const region of state.regions.filter(isComplete)) {
+    for (const { name, state: serverState, attendee_count: count } of state.regions.flatMap(({ servers }) => servers)) {
+      if (count > 0) this.#audienceTimes.set(name, state.time);
+      else if (serverState === "running" || serverState === "draining") this.#audienceTimes.delete(name);
+    }
+    const isCounted = (/** @type {RegionState} */ region) => isComplete(region) && !this.#lacksAttendees(region, state.time);
+    if (state.regions.every(isCounted)) addPoint({}, state.total);
+    for (const region of state.regions.filter(isCounted)) {
       addPoint({ region: region.name }, region);
       for (const site of region.sites) addPoint({ region: region.name, site: site.name }, site);
     }
     this.render();
+  }
+
+  /**
+   * Reports whether a server of region has stopped so recently that no other counts its attendees yet.
+   * @param {RegionState} region
+   * @param {number} time
+   */
+  #lacksAttendees({ servers }, time) {
+    return servers.some(({ name, attendee_count: count }) => count === 0 && time - (this.#audienceTimes.get(name) ?? -Infinity) <= failoverSeconds);
   }
 
   render() {
@@ -153,7 +171,7 @@ export class StatisticsPanel {
   }
 
   /** @param {LiveState} state */
-  #renderTiles({ total, regions }) {
+  #renderTiles({ time, total, regions }) {
     const servers = regions.flatMap((region) => region.servers);
     const tones = regions.map((region) => describeRecording(region).tone ?? "");
     /** @type {"bad" | "warning" | "good"} */
@@ -161,7 +179,9 @@ export class StatisticsPanel {
     const recording = { text: { bad: "At risk", warning: "Degraded", good: "Healthy" }[tone], tone };
     /** @type {Parameters<typeof renderTiles>[0]} */
     const tiles = [
-      { title: "Audience", value: { text: formatCount(total.attendee_count) }, detail: `${formatCount(total.sharing_counts[0])} can share` },
+      regions.some((region) => this.#lacksAttendees(region, time))
+        ? { title: "Audience", value: { text: "Unknown", tone: "warning" }, detail: `${formatCount(total.attendee_count)} on the servers that answer` }
+        : { title: "Audience", value: { text: formatCount(total.attendee_count) }, detail: `${formatCount(total.sharing_counts[0])} can share` },
       { title: "Server egress", value: { text: formatRate(total.egress_rate), tone: figures.describeCapUse(total).tone }, detail: figures.describeCap(total, this.control.session.cap_share) },
       { title: "Audio on time", value: figures.describeAudio(total), detail: `Of what was owed in the last 5 s${figures.formatSentDetail(total.whep_audio_sent)}` },
       { title: "Video on time", value: figures.describeVideo(total), detail: `${formatShare(total.reduced_share)} without main video${figures.formatSentDetail(total.whep_video_sent)}` },

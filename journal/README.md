@@ -37,6 +37,7 @@ Each file of `decisions/` gives one problem, the options that were tried with th
 - [Key frames that the mesh cannot pass on in time](decisions/key-frames.md)
 - [New server keys wait for the meeting's end](decisions/key-replacement.md)
 - [Agreeing on the layout](decisions/layout.md)
+- [A link that expires during its meeting](decisions/link-expiry.md)
 - [A link that opens while its server is down](decisions/link-worker.md)
 - [A publisher is live unless it declares a file](decisions/live-or-file.md)
 - [A subnet is a hint](decisions/measured-sites.md)
@@ -54,6 +55,7 @@ Each file of `decisions/` gives one problem, the options that were tried with th
 - [What the person on call sees](decisions/on-call.md)
 - [One player for the page's core and the agent](decisions/one-player.md)
 - [Outages: the budget when attendees move between cells](decisions/outages.md)
+- [A page stores a request before it sends it](decisions/outbox.md)
 - [The simulator's model of a page](decisions/page-model.md)
 - [Playback in the page](decisions/page-playback.md)
 - [Pages at scale](decisions/pages-at-scale.md)

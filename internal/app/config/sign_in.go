@@ -19,7 +19,7 @@ type SignIn struct {
 	Scopes           []string      `yaml:"scopes,flow" comment:"Scopes besides openid. Some providers send groups only for the scope 'groups'."`
 	SubjectClaim     string        `yaml:"subject_claim" comment:"Claim that identifies a person. Users must not be able to edit it."`
 	GroupsClaim      string        `yaml:"groups_claim" comment:"Claim that lists a person's groups or roles. Dots select a nested claim, as in realm_access.roles."`
-	TokenLifetime    time.Duration `yaml:"token_lifetime" comment:"Validity of the meeting token. It must outlast the meeting."`
+	TokenLifetime    time.Duration `yaml:"token_lifetime" comment:"Validity of a sign-in. Except for an operator, it lasts at least until an hour after its meeting's end."`
 	Roles            RoleGrants    `yaml:"roles" comment:"Who may take each role: 'group:NAME', 'subject:ID', 'domain:EMAIL_DOMAIN' or 'everyone'. An empty list admits nobody."`
 }
 

@@ -3,6 +3,7 @@ package eventtext
 import (
 	"cmp"
 	"crypto/rand"
+	"errors"
 	"net/http"
 	"time"
 
@@ -80,6 +81,10 @@ func (service *Service) postQuestion(current call) (any, error) {
 	err := service.saveRecord(current.request.Context(), func(state *board.Board) ([]byte, error) {
 		return state.PrepareQuestion(&question, cmp.Or(body.Nonce, rand.Text()))
 	})
+	// An earlier attempt can have stored the question on another server, and its author needs the ID to see an invitation.
+	if problem, isProblem := errors.AsType[*httpapi.Problem](err); isProblem && problem.Status == http.StatusConflict {
+		problem.Extensions = map[string]any{"id": question.ID}
+	}
 	return Receipt{ID: question.ID.String()}, err
 }
 

@@ -57,7 +57,7 @@ func CheckMeeting(claims auth.Claims, meeting string) error {
 	return nil
 }
 
-// CheckRevocation refuses a person whom a producer has removed, a revoked operator or relay, and the producer of a meeting that has long
+// CheckRevocation refuses a person whom a producer has removed, a revoked operator or relay, and a producer or sign-in whose meeting has long
 // ended. It returns ErrUnavailable if snapshot is nil.
 func CheckRevocation(claims auth.Claims, snapshot *control.Snapshot) error {
 	switch {
@@ -67,6 +67,8 @@ func CheckRevocation(claims auth.Claims, snapshot *control.Snapshot) error {
 		return NewProblem(http.StatusForbidden, "a producer has removed you from the meeting")
 	case (claims.Role == auth.Operator || claims.Role == auth.Relay) && snapshot.IsOperatorRevoked(claims.Subject):
 		return NewProblem(http.StatusForbidden, "the %v's links of %q are revoked", claims.Role, claims.Subject)
+	case hasExpiredAfterEnd(claims, snapshot):
+		return NewProblem(http.StatusUnauthorized, "%v: its meeting has ended; sign in again", auth.ErrExpired)
 	case isProducerExpired(claims, snapshot):
 		return NewProblem(http.StatusUnauthorized, "%v: its meeting ended more than %.0f days ago", auth.ErrExpired, producerGraceDuration.Hours()/24)
 	}

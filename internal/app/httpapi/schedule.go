@@ -74,9 +74,26 @@ func AddAlternativeServers(err error, listServerURLs func() []string) error {
 	return &extended
 }
 
+// hasExpiredAfterEnd reports whether the auth.Claims.ExpiryAfterEnd of claims has taken effect.
+func hasExpiredAfterEnd(claims auth.Claims, snapshot *control.Snapshot) bool {
+	if claims.ExpiryAfterEnd.IsZero() {
+		return false
+	}
+	meeting, _ := snapshot.Schedule.FindMeeting(claims.Meeting)
+	return !time.Now().Before(claims.GetExpiry(meeting.EndTime))
+}
+
+// GetRemainingMs returns the milliseconds from now to expiry, or nil for auth.NoExpiry. A page's own clock can be wrong.
+func GetRemainingMs(expiry, now time.Time) *int64 {
+	if expiry.Equal(auth.NoExpiry) || now.IsZero() {
+		return nil
+	}
+	return new(expiry.Sub(now).Milliseconds())
+}
+
 // isProducerExpired reports whether claims are a producer's without an expiry, whose meeting has long ended.
 func isProducerExpired(claims auth.Claims, snapshot *control.Snapshot) bool {
-	if claims.Role != auth.Producer || claims.HasExpiry() {
+	if claims.Role != auth.Producer || claims.HasExpiry() || !claims.ExpiryAfterEnd.IsZero() {
 		return false
 	}
 	meeting, _ := snapshot.Schedule.FindMeeting(claims.Meeting)

@@ -25,6 +25,26 @@ func TestProducerWithoutAnExpiryIsRefusedTwoWeeksAfterTheEnd(t *testing.T) {
 	}
 }
 
+func TestSignInLastsUntilAnHourAfterItsMeetingOrForItsLifetime(t *testing.T) {
+	now := time.Now()
+	for name, test := range map[string]struct {
+		endTime, expiryAfterEnd time.Time
+		isRefused               bool
+	}{
+		"meeting outlasts the lifetime": {time.Time{}, now.Add(-24 * time.Hour), false},
+		"meeting has just ended":        {now.Add(-50 * time.Minute), now.Add(-24 * time.Hour), false},
+		"meeting ended long ago":        {now.Add(-70 * time.Minute), now.Add(-time.Second), true},
+		"sign-in long after the end":    {now.AddDate(0, 0, -15), now.Add(time.Hour), false},
+	} {
+		snapshot := control.NewSnapshot("q1", false)
+		snapshot.Schedule.Meetings = []control.MeetingState{{Name: "q1", EndTime: test.endTime}}
+		claims := auth.Claims{Meeting: "q1", Role: auth.Producer, Expiry: auth.NoExpiry, ExpiryAfterEnd: test.expiryAfterEnd}
+		if err := httpapi.CheckRevocation(claims, snapshot); (err != nil) != test.isRefused {
+			t.Errorf("%s: the error is %v, expected a refusal: %t", name, err, test.isRefused)
+		}
+	}
+}
+
 func TestRefusalOfARelaysLinkNamesItsCommand(t *testing.T) {
 	const expected = "meshrelay relay"
 	if err := httpapi.CheckMeeting(auth.Claims{Role: auth.Relay}, "q1"); err == nil || !strings.Contains(err.Error(), expected) {

@@ -81,6 +81,7 @@ func (library *Library) AuthenticateViewer(request *http.Request) (claims auth.C
 	if err == nil {
 		meeting, err = library.checkAccess(claims, library.config.GetControl())
 	}
+	claims.Expiry, claims.ExpiryAfterEnd = claims.GetExpiry(meeting.EndTime), time.Time{}
 	return claims, meeting, err
 }
 
@@ -91,7 +92,7 @@ func (library *Library) checkAccess(claims auth.Claims, snapshot *control.Snapsh
 	}
 	meeting, _ := snapshot.Schedule.FindMeeting(claims.Meeting)
 	switch now := time.Now(); {
-	case !now.Before(claims.Expiry):
+	case !now.Before(claims.GetExpiry(meeting.EndTime)):
 		return meeting, httpapi.NewProblem(http.StatusUnauthorized, "%v", auth.ErrExpired)
 	case !snapshot.Schedule.HasReplay(now, meeting), library.isDeleted(meeting):
 		return meeting, errNotPublished

@@ -190,11 +190,14 @@ func (handler *Handler) finishSignIn(ctx context.Context, writer http.ResponseWr
 	if err != nil {
 		return "", err
 	}
+	if claims.Role != auth.Operator { // An operator's link is for all meetings.
+		claims.Expiry, claims.ExpiryAfterEnd = auth.NoExpiry, claims.Expiry
+	}
 	token, err := auth.IssueToken(suite.Standard{}, handler.authorityKey, claims)
 	if err != nil {
 		return "", httpapi.NewProblem(http.StatusForbidden, "%v", err)
 	}
-	handler.config.Logger.Info("signed in", "subject", claims.Subject, "role", claims.Role, "meeting", claims.Meeting, "expiry", claims.Expiry)
+	handler.config.Logger.Info("signed in", "subject", claims.Subject, "role", claims.Role, "meeting", claims.Meeting, "expiry", claims.Expiry, "expiry_after_end", claims.ExpiryAfterEnd)
 	return config.FormatLink(cmp.Or(handler.config.Deployment.LinkURL, handler.config.ServerURL), token), nil
 }
 

@@ -41,12 +41,12 @@ func (handler *Handler) assignMeeting(claims *auth.Claims, name string) error {
 	return handler.checkStartTime(claims, meeting)
 }
 
-// checkStartTime refuses claims that expire before meeting starts.
+// checkStartTime refuses a sign-in more than its lifetime before meeting starts, since the person can lose their role until then.
 func (handler *Handler) checkStartTime(claims *auth.Claims, meeting control.MeetingState) error {
 	if claims.Role != auth.Operator && meeting.StartTime.After(claims.Expiry) {
 		return handler.createScheduleProblem(http.StatusConflict,
-			"meeting %q starts at %s, and a sign-in lasts only until %s; open this link again nearer the start",
-			meeting.Name, httpapi.FormatTime(meeting.StartTime), httpapi.FormatTime(claims.Expiry))
+			"meeting %q starts at %s, and a sign-in for it opens at %s; open this link again nearer the start",
+			meeting.Name, httpapi.FormatTime(meeting.StartTime), httpapi.FormatTime(meeting.StartTime.Add(-handler.config.SignIn.TokenLifetime)))
 	}
 	return nil
 }

@@ -173,8 +173,12 @@ func TestSignInIssuesTokenForEveryRole(t *testing.T) {
 			t.Fatalf("role %v: result is %q, expected a link", testCase.expected.Role, result)
 		}
 		claims, err := auth.VerifyToken(suite.Standard{}, setup.deployment.GetTokenKeys(), link.Token, time.Now().Add(11*time.Hour))
-		testCase.expected.Meeting, testCase.expected.Expiry = "all-hands", claims.Expiry
-		if err != nil || claims != testCase.expected || time.Until(claims.Expiry) > 12*time.Hour {
+		expiry := claims.ExpiryAfterEnd
+		testCase.expected.Meeting, testCase.expected.Expiry, testCase.expected.ExpiryAfterEnd = "all-hands", auth.NoExpiry, expiry
+		if testCase.expected.Role == auth.Operator {
+			expiry, testCase.expected.Expiry, testCase.expected.ExpiryAfterEnd = claims.Expiry, claims.Expiry, time.Time{}
+		}
+		if err != nil || claims != testCase.expected || time.Until(expiry) > 12*time.Hour || time.Until(expiry) < 11*time.Hour {
 			t.Errorf("claims are %+v with error %v, expected %+v for 12 h", claims, err, testCase.expected)
 		}
 	}

@@ -146,7 +146,7 @@ func (site *attendeeSite) serveMeeting(writer http.ResponseWriter, request *http
 	if err != nil {
 		return err
 	}
-	response := newMeetingResponse(current, claims)
+	response := newMeetingResponse(current, claims, site.agent.GetServerTime(request.Context()))
 	response.IsAgent, response.Region = true, claims.Region
 	httpapi.WriteJSON(writer, response)
 	return nil

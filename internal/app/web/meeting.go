@@ -38,6 +38,8 @@ type meetingResponse struct {
 	// ClockMs is a clock that a speaker's page compares with its own. It runs during that computer's sleep, and a step of that
 	// computer's wall clock does not change it.
 	ClockMs int64 `json:"clock_ms,omitempty"`
+	// ExpiresInMs is the link's remaining validity. It is nil for a link that lasts as long as its meeting.
+	ExpiresInMs *int64 `json:"expires_in_ms,omitempty"`
 	// HostURL is SpeakerSiteConfig.HostURL.
 	HostURL string `json:"host_url,omitempty"`
 	// Refusal tells why a server admits the token nowhere else, and HasEnded that its meeting has ended. The doctor reads both.
@@ -67,12 +69,12 @@ type viewerEvent struct {
 	IsIsolated bool `json:"is_isolated,omitempty"`
 }
 
-func newMeetingResponse(current *config.Deployment, claims auth.Claims) meetingResponse {
+func newMeetingResponse(current *config.Deployment, claims auth.Claims, serverTime time.Time) meetingResponse {
 	digest := sha256.Sum256([]byte("meshrelay participant 1\x00" + claims.Meeting + "\x00" + claims.Subject))
 	response := meetingResponse{
 		Name: current.GetTitle(), ParticipantName: cmp.Or(claims.Name, claims.Subject), Role: claims.Role,
 		ThumbnailCount: current.Settings.Layout.ThumbnailCount, AgentPort: config.GetAgentDefaults().ListenHTTP.Port(), SpeakerPort: SpeakerAgentPort,
-		ProtocolVersion: session.ProtocolVersion, ParticipantID: hex.EncodeToString(digest[:8]),
+		ProtocolVersion: session.ProtocolVersion, ParticipantID: hex.EncodeToString(digest[:8]), ExpiresInMs: httpapi.GetRemainingMs(claims.Expiry, serverTime),
 	}
 	for _, region := range current.Regions {
 		entry := regionResponse{Name: region.Name}

@@ -2,6 +2,7 @@ package web
 
 import (
 	"net/http"
+	"time"
 
 	"example.com/meshrelay/internal/app/httpapi"
 )
@@ -18,7 +19,7 @@ func (site *serverSite) serveReplay(writer http.ResponseWriter, request *http.Re
 	if err != nil {
 		return err
 	}
-	response := newMeetingResponse(site.Deployment, claims)
+	response := newMeetingResponse(site.Deployment, claims, time.Now())
 	response.Name = title
 	response.Region, _ = site.findRegionName(request, claims) // The token's region can have been removed since.
 	httpapi.WriteJSON(writer, response)

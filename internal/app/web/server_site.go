@@ -116,7 +116,7 @@ func (site *serverSite) serveMeeting(writer http.ResponseWriter, request *http.R
 	if err != nil {
 		return err
 	}
-	response := newMeetingResponse(site.Deployment, claims)
+	response := newMeetingResponse(site.Deployment, claims, time.Now())
 	response.Name = cmp.Or(site.GetTitle(), response.Name)
 	linkSubject, _ := statistics.GetLinkSubject(claims.Subject)
 	response.IsServerOnly = site.serverOnly.hasSubject(claims.Subject) || site.serverOnly.hasSubject(linkSubject)
@@ -189,6 +189,9 @@ func (site *serverSite) serveEvents(writer http.ResponseWriter, request *http.Re
 		if err := httpapi.CheckRevocation(claims, snapshot); err != nil {
 			return nil, err
 		}
+		if !time.Now().Before(claims.Expiry) {
+			return nil, httpapi.NewProblem(http.StatusUnauthorized, "%v", auth.ErrExpired)
+		}
 		view, err := control.ParseView(snapshot.GetView())
 		updates := text.getUpdates(func(byteCount int) bool {
 			return site.ReserveTextBytes(byteCount + len(snapshot.GetView()) + eventOverheadBytes)
@@ -210,6 +213,10 @@ func (site *serverSite) authorizeViewer(request *http.Request) (gateway.Subscrib
 			release()
 			return gateway.Subscription{}, err
 		}
-		return subscription.AddCleanup(release), nil
+		expiryTimer := time.AfterFunc(time.Until(claims.Expiry), viewer.Close)
+		return subscription.AddCleanup(func() {
+			expiryTimer.Stop()
+			release()
+		}), nil
 	}, err
 }

@@ -141,7 +141,7 @@ func (site *SpeakerSite) serveMeeting(writer http.ResponseWriter, request *http.
 	if err != nil {
 		return err
 	}
-	response := newMeetingResponse(site.config.Deployment, claims)
+	response := newMeetingResponse(site.config.Deployment, claims, site.config.GetServerTime(request.Context()))
 	response.IsAgent, response.HostURL, response.ThumbnailCount = true, site.config.HostURL, media.MaxThumbnailCount
 	response.ClockMs = time.Duration(site.config.ReadClock()).Milliseconds()
 	httpapi.WriteJSON(writer, response)

@@ -40,6 +40,9 @@ const (
 	meetingSeparator = "~"
 )
 
+// MinValidityAfterEnd lets a producer with Claims.ExpiryAfterEnd read the report, and a speaker send the rest of their recording.
+const MinValidityAfterEnd = time.Hour
+
 // ErrInvalidSignature is the error of VerifyToken for a token that none of the keys has signed.
 var ErrInvalidSignature = errors.New("token signature is invalid: the token is altered, truncated, signed with a retired key or from another deployment")
 
@@ -61,6 +64,16 @@ type Claims struct {
 	Speaker media.SpeakerID
 	// Expiry is the first instant at which the token is invalid, rounded down to a second.
 	Expiry time.Time
+	// ExpiryAfterEnd, unless it is zero, limits a token with NoExpiry once its meeting has ended. See GetExpiry.
+	ExpiryAfterEnd time.Time
+}
+
+// GetExpiry returns the expiry for a meeting that ended at endTime, which is zero until then.
+func (claims *Claims) GetExpiry(endTime time.Time) time.Time {
+	if claims.ExpiryAfterEnd.IsZero() || endTime.IsZero() {
+		return claims.Expiry
+	}
+	return slices.MaxFunc([]time.Time{claims.ExpiryAfterEnd, endTime.Add(MinValidityAfterEnd)}, time.Time.Compare)
 }
 
 // HasExpiry is false for a token that lasts as long as its meeting.
@@ -100,6 +113,8 @@ func (claims *Claims) Validate() error {
 		return fmt.Errorf("speaker ID is %d, expected 1 to %d", claims.Speaker, media.MaxSpeakerID)
 	case claims.Expiry.Unix() <= 0:
 		return fmt.Errorf("expiry is %s, expected a time after 1970", claims.Expiry.Format(time.RFC3339))
+	case !claims.ExpiryAfterEnd.IsZero() && (claims.HasExpiry() || claims.ExpiryAfterEnd.Unix() <= 0):
+		return fmt.Errorf("expiry after the end is %s, expected a time after 1970 and no other expiry", claims.ExpiryAfterEnd.Format(time.RFC3339))
 	}
 	return nil
 }
@@ -117,6 +132,9 @@ func IssueToken(primitives suite.Suite, key ed25519.PrivateKey, claims Claims) (
 	message = binary.AppendVarint(message, claims.Expiry.Unix())
 	for _, text := range []string{claims.Meeting, claims.Subject, claims.Name, claims.Region} {
 		message = binenc.AppendPrefixedBytes(message, []byte(text))
+	}
+	if !claims.ExpiryAfterEnd.IsZero() {
+		message = binary.AppendVarint(message, claims.ExpiryAfterEnd.Unix())
 	}
 	message = append(message, primitives.SignMessage(key, message)...)
 	return tokenPrefix + tokenEncoding.EncodeToString(message[len(signatureContext):]), nil
@@ -181,6 +199,9 @@ func parseClaims(payload []byte, selectedMeeting string) (Claims, error) {
 	claims := Claims{Role: Role(reader.ReadUint8()), Speaker: media.SpeakerID(reader.ReadUint16()), Expiry: time.Unix(reader.ReadVarint(), 0).UTC()}
 	for _, text := range []*string{&claims.Meeting, &claims.Subject, &claims.Name, &claims.Region} {
 		*text = string(reader.ReadPrefixedBytes())
+	}
+	if !claims.HasExpiry() && reader.GetRemainingBytes() > 0 {
+		claims.ExpiryAfterEnd = time.Unix(reader.ReadVarint(), 0).UTC()
 	}
 	if err := reader.GetError(); err != nil {
 		return Claims{}, fmt.Errorf("token is truncated: %w", err)

@@ -55,6 +55,30 @@ func TestSpeakerPageReopensTheSelectedDevices(t *testing.T) {
 	studio.checkTrue(getPressedExpression("camera-off"))
 }
 
+func TestCameraThatWasPreviewedReturnsAfterTheDefaultHasChanged(t *testing.T) {
+	runInParallel(t)
+	// While isLastDefault, a request that names no camera gets the last one.
+	const changeableDefault = `const getUserMedia = navigator.mediaDevices.getUserMedia.bind(navigator.mediaDevices);
+		navigator.mediaDevices.getUserMedia = async (constraints) => {
+			const lastID = (await navigator.mediaDevices.enumerateDevices()).findLast(({kind}) => kind === "videoinput").deviceId;
+			if (sessionStorage.isLastDefault && constraints.video) constraints.video.deviceId ??= {exact: lastID};
+			return getUserMedia(constraints);
+		}`
+	const hasFirstCamera = openLabelsExpression + `.endsWith(",fake_device_0")`
+	browser := startBrowser(t, chromedp.Flag("use-fake-device-for-media-stream", "device-count=2"))
+	studio := browser.openPage(startDirectRelay(t).getSpeakerLink(), changeableDefault, captureProbeScript)
+	studio.waitForTrue(hasFirstCamera)
+	studio.pressButton("#camera-off")
+	studio.waitForTrue(`getSentKinds() === "audio"`)
+	studio.execute(`sessionStorage.isLastDefault = true`)
+	studio.pressButton("#camera-off")
+	studio.waitForTrue(`getSentKinds() === "audio,video"`)
+	studio.checkTrue(hasFirstCamera)
+	studio.run(reloadDocument())
+	studio.waitForTrue(`getSentKinds() === "audio,video"`)
+	studio.checkTrue(hasFirstCamera)
+}
+
 func TestSourcesStayOffThroughAReloadAfterAnotherTabTurnedThemOn(t *testing.T) {
 	runInParallel(t)
 	isShownOff := getPressedExpression("mute") + " && " + getPressedExpression("camera-off")

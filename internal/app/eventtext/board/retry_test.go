@@ -23,6 +23,29 @@ func TestDelayedCopyOfARetriedCaptionChangesNothing(t *testing.T) {
 	}, state, delayed)
 }
 
+func TestRetryOfAStoredVoteIsConfirmedAfterTheClosingAndChangesNoTotal(t *testing.T) {
+	state := newFixture(t)
+	vote := Vote{Target: state.openPoll(), Subject: "eve", Choice: 1, Revision: 1, Client: "laptop"}
+	state.addRecord(state.PrepareVote(vote, 1000))
+	state.addRecord(state.PrepareVote(Vote{Target: vote.Target, Subject: "eve", Choice: 0, Revision: 5, Client: "phone"}, 2000))
+	state.addRecord(state.PreparePollState(vote.Target, Closed))
+	expected := state.getTally(vote.Target)
+	state.addRecord(state.PrepareVote(vote, 3000))
+	if actual := state.getTally(vote.Target); actual.counts != expected.counts || actual.digest != expected.digest {
+		t.Errorf("after the retry the counts are %v and the digest is %x, expected %v and %x", actual.counts, actual.digest, expected.counts, expected.digest)
+	}
+	for _, other := range []Vote{
+		{Target: vote.Target, Subject: "eve", Choice: 0, Revision: 1, Client: "laptop"},
+		{Target: vote.Target, Subject: "eve", Choice: 1, Revision: 6, Client: "laptop"},
+		{Target: vote.Target, Subject: "eve", Choice: 1, Revision: 1, Client: "tablet"},
+		{Target: vote.Target, Subject: "bob", Choice: 1, Revision: 1, Client: "laptop"},
+	} {
+		if _, err := state.PrepareVote(other, 4000); !errors.Is(err, ErrConflict) {
+			t.Errorf("%+v got %v after the closing, expected ErrConflict", other, err)
+		}
+	}
+}
+
 func TestDelayedCopyOfARetriedVoteDoesNotOverrideAnotherDevice(t *testing.T) {
 	state := newFixture(t)
 	vote := Vote{Target: state.openPoll(), Subject: "eve", Choice: 0, Revision: 1, Client: "laptop"}

@@ -91,19 +91,19 @@ func (board *Board) getTally(target ID) tally {
 	return tally{}
 }
 
-// findVoteKeys returns the keys and the number of choices of a question or poll that takes votes now.
-func (board *Board) findVoteKeys(target ID) (keys []voteKey, choiceCount int, err error) {
+// countOpenChoices returns the number of choices of a question or poll that takes votes now.
+func (board *Board) countOpenChoices(target ID) (int, error) {
 	question, state := board.questions[target], board.getQuestionState(target)
 	poll, pollState := board.polls[target], board.getPollState(target)
-	switch keys = board.voteKeys[target]; {
-	case question != nil && state == Published && question.Text != "" && keys != nil:
-		return keys, 2, nil
-	case poll != nil && pollState == Open && keys != nil:
-		return keys, len(poll.Options), nil
+	switch hasKeys := board.voteKeys[target] != nil; {
+	case question != nil && state == Published && question.Text != "" && hasKeys:
+		return 2, nil
+	case poll != nil && pollState == Open && hasKeys:
+		return len(poll.Options), nil
 	case question != nil && state != Pending, poll != nil && pollState != Draft:
-		return nil, 0, fmt.Errorf("%w: voting has closed", ErrConflict)
+		return 0, fmt.Errorf("%w: voting has closed", ErrConflict)
 	}
-	return nil, 0, ErrUnknown
+	return 0, ErrUnknown
 }
 
 // UnknownClient is the Vote.Client of a request that names none.
@@ -131,30 +131,46 @@ func (stale StaleVoteError) Error() string {
 }
 
 // PrepareVote returns the record that replaces the person's earlier vote. now is in Unix milliseconds, as are all times of this package.
+// A retry of a vote that the board has gets a record with the same ballot, also after voting has closed.
 func (board *Board) PrepareVote(vote Vote, now int64) ([]byte, error) {
-	keys, choiceCount, err := board.findVoteKeys(vote.Target)
+	record, oldBallots := board.newVoteRecord(vote)
+	isSameRevision := func(old ballot) bool {
+		return record.client > unknownClient && old.client == record.client && old.revision == vote.Revision && (vote.Revision != 0 || vote.HasRevision)
+	}
+	sameIndex := slices.IndexFunc(oldBallots, isSameRevision)
+	if sameIndex >= 0 && int(oldBallots[sameIndex].choice) == vote.Choice {
+		record.ballot = oldBallots[sameIndex]
+		return record.encodePayload(), nil
+	}
+	choiceCount, err := board.countOpenChoices(vote.Target)
 	if err != nil {
 		return nil, err
 	}
 	if vote.Choice < 0 || vote.Choice >= choiceCount {
 		return nil, fmt.Errorf("choice is %d, expected 0 to %d", vote.Choice, choiceCount-1)
 	}
-	record := voteRecord{target: vote.Target, hasSecretIDs: true, ballot: ballot{time: now, choice: uint8(vote.Choice)}}
+	record.time, record.choice, record.revision = now, uint8(vote.Choice), vote.Revision
 	var lastRevision uint32
-	var oldBallots []ballot
+	for _, old := range oldBallots {
+		lastRevision, record.time = max(lastRevision, old.revision), max(record.time, old.time+1)
+	}
+	if vote.Revision == 0 && !vote.HasRevision {
+		record.revision = min(lastRevision, math.MaxUint32-1) + 1
+	}
+	if record.revision < lastRevision || sameIndex >= 0 {
+		return nil, StaleVoteError{lastRevision}
+	}
+	return record.encodePayload(), nil
+}
+
+// newVoteRecord returns the record of vote without its time, choice and revision, and the ballots that the board has of its person.
+func (board *Board) newVoteRecord(vote Vote) (record voteRecord, oldBallots []ballot) {
+	keys := board.voteKeys[vote.Target]
+	record = voteRecord{target: vote.Target, hasSecretIDs: len(keys) > 0}
 	for _, key := range keys {
 		id := voterID(key.computeMAC(vote.Subject))
 		record.voters, record.hasSecretIDs = append(record.voters, id), record.hasSecretIDs && key.IsRandom
 		oldBallots = append(oldBallots, cmp.Or(board.getTally(vote.Target).voters[id], &voter{}).ballots...)
-	}
-	for _, old := range oldBallots {
-		lastRevision, record.time = max(lastRevision, old.revision), max(record.time, old.time+1)
-	}
-	if record.revision = vote.Revision; vote.Revision == 0 && !vote.HasRevision {
-		record.revision = min(lastRevision, math.MaxUint32-1) + 1
-	}
-	if record.revision < lastRevision {
-		return nil, StaleVoteError{lastRevision}
 	}
 	if record.hasSecretIDs {
 		record.pseudonym = keys[0].encryptPseudonym(vote.Subject)
@@ -166,11 +182,6 @@ func (board *Board) PrepareVote(vote Vote, now int64) ([]byte, error) {
 		record.client = unknownClient
 	default:
 		record.client = clientTag(binary.BigEndian.Uint32(keys[0].computeMAC(vote.Subject, vote.Client))) + unknownClient + 1
-		if slices.ContainsFunc(oldBallots, func(old ballot) bool {
-			return old.client == record.client && old.revision == record.revision && old.choice != record.choice
-		}) {
-			return nil, StaleVoteError{lastRevision}
-		}
 	}
-	return record.encodePayload(), nil
+	return record, oldBallots
 }

@@ -14,7 +14,7 @@ const maxRetryDelayMs = 4000;
 /** @type {[RegExp, string][]} What users are told instead of the relay's and the browsers' messages. */
 const explanations = [
   [/token is for (the )?meeting/, "This link is for another meeting than the current one. Open the link of your latest invitation, or ask the meeting's organizer for one."],
-  [/token has expired/, "This link has expired. Ask the meeting's organizer for a new one."],
+  [/token has expired/, "This link has expired. Ask the meeting's organizer for a new one, or sign in again."],
   [/token (is malformed|is truncated|is \d+ bytes|signature is invalid)/,
     "This link is incomplete or no longer valid. Copy the whole link from your invitation, or ask the meeting's organizer for a new one."],
   [/^(Failed to fetch|NetworkError|Load failed|signal timed out|The operation timed out)/, "The server does not answer. Check your network connection."],
@@ -113,6 +113,11 @@ export async function getJSONWithFailover(serverURL, path) {
   }
 }
 
+/** Returns the response of /api/meeting. */
+export async function requestMeeting() {
+  return (await getJSONWithFailover("", "/api/meeting")).body;
+}
+
 /**
  * @param {string} url
  * @param {object} body
@@ -166,6 +171,15 @@ export function isPermanentError(error) {
   return error instanceof RequestError && error.status < 500 && error.retryAfterMs === 0;
 }
 
+/**
+ * Reports whether the request that threw error had no effect. After any other error its outcome is unknown: a server answers 503 for
+ * what it has stored alone, and a proxy answers 502 or 504 for what it has forwarded.
+ * @param {unknown} error
+ */
+export function isRefusal(error) {
+  return error instanceof RequestError && error.status < 500;
+}
+
 /** @param {number} durationMs */
 export function sleep(durationMs) {
   return new Promise((resolve) => setTimeout(resolve, durationMs));
@@ -213,7 +227,7 @@ export function describeStart(startTime) {
  */
 export function formatError(error) {
   if (error instanceof RequestError && error.problem.meeting_title) return `${error.problem.meeting_title}: ${describeStart(error.problem.start_time)}`;
-  const cause = error instanceof Error ? error.message : String(error);
+  const cause = error instanceof Error ? error.message.replace(/^not possible now: /, "") : String(error);
   const message = explanations.find(([pattern]) => pattern.test(cause))?.[1] ?? cause;
   return message && message.charAt(0).toUpperCase() + message.slice(1) + (message.endsWith(".") ? "" : ".");
 }

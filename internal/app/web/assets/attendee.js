@@ -1,7 +1,7 @@
 // The attendee page. From a server it runs the attendee core itself, and from the agent it plays the agent's mesh.
 // Where neither works, it plays from a server by WHEP.
 
-import { describeStart, formatError, getJSON, getJSONWithFailover, linkParameters, postJSON, registerLinkWorker, RequestError, retry, sleep, token, useLinkWorker } from "./api.js";
+import { describeStart, formatError, getJSON, linkParameters, postJSON, registerLinkWorker, RequestError, requestMeeting, retry, sleep, token, useLinkWorker } from "./api.js";
 import { AttendeeView, showEnd, showSlate } from "./attendee_view.js";
 import { selectParticipant } from "./audience_memory.js";
 import { AudiencePanel } from "./audience_panel.js";
@@ -12,6 +12,7 @@ import { bindButton, bindCopyButton, getElement, setText, setVisible } from "./d
 import { findMissingFeature } from "./frame_player.js";
 import { resendTurns } from "./guest_turns.js";
 import { navigateToAgent, openAgent, quotedLink } from "./handoff.js";
+import { watchLinkExpiry } from "./link_expiry.js";
 import { pollMeeting } from "./meeting_poll.js";
 import { PeerSource } from "./peer_source.js";
 import { prefetchPageFiles } from "./prefetch.js";
@@ -38,6 +39,7 @@ const turnResend = resendTurns().catch(() => {}); // Blocked storage has no turn
  * @property {number} agent_port
  * @property {number} speaker_port
  * @property {number} protocol_version
+ * @property {number} [expires_in_ms]
  * @property {boolean} [is_server_only]
  * @property {string} [refusal] Why the token is admitted nowhere else.
  * @property {boolean} [has_ended]
@@ -52,7 +54,7 @@ function startText(meeting, findRegion) {
   const submitter = new Submitter(findRegion);
   selectParticipant(meeting.participant_id);
   showCaptions();
-  new AudiencePanel(submitter, meeting.participant_name).bindControls();
+  new AudiencePanel(submitter, meeting.participant_name);
   if (meeting.role === "captioner") bindCaptionForm(submitter);
 }
 
@@ -171,10 +173,11 @@ async function startPage() {
   if (!token) return showSlate("Open your meeting link", "This page needs the personal link from your invitation.");
   if (location.pathname === "/speak") return startSpeaking();
   /** @type {Meeting} */
-  const meeting = (await retry(() => getJSONWithFailover("", "/api/meeting"), showDelay)).body;
+  const meeting = await retry(requestMeeting, showDelay);
   if (meeting.refusal && meeting.role === "attendee") throw new Error(meeting.refusal);
   document.title = meeting.name;
   setText("title", meeting.name);
+  void watchLinkExpiry(meeting, requestMeeting); // The servers end the session.
   if (meeting.is_agent) return watchThroughAgent(meeting).then(() => offerReplay(meeting));
   registerLinkWorker();
   getElement("console-link", HTMLAnchorElement).href = `/console#${new URLSearchParams({ token })}`;

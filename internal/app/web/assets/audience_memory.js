@@ -1,6 +1,7 @@
 // What this browser remembers of its attendee's submissions. The servers tell nobody how a person has voted.
 
 import { token } from "./api.js";
+import { Outbox } from "./outbox.js";
 import { originStorage } from "./storage.js";
 import { createRandomID } from "./submitter.js";
 
@@ -16,7 +17,7 @@ export function selectParticipant(participantID) {
   storageKey = `submissions_${participantID}`;
 }
 
-/** @typedef {{questionIDs: string[], choices: Record<string, number>, revision: number, clientID?: string}} Submissions questionIDs has no anonymous question. */
+/** @typedef {{questionIDs: string[], choices: Record<string, number>, revision: number, clientID?: string, asksAnonymously?: boolean}} Submissions questionIDs has no anonymous question. */
 
 /** @returns {Submissions} */
 export function loadSubmissions() {
@@ -28,6 +29,21 @@ export function updateSubmissions(update) {
   const submissions = loadSubmissions();
   update(submissions);
   originStorage.setItem(storageKey, JSON.stringify(submissions));
+}
+
+/**
+ * Returns the selected participant's outbox for POST /api/audience/ENDPOINT.
+ * @param {import("./submitter.js").Submitter} submitter
+ * @param {string} endpoint
+ * @param {import("./storage.js").TextStorage} storage
+ * @param {Pick<import("./outbox.js").OutboxOptions, "handleConfirmation" | "handleRefusal">} handlers
+ * @param {string} [name] Distinguishes two outboxes of one endpoint, whose storages are the same if the browser blocks cookies.
+ */
+export function createOutbox(submitter, endpoint, storage, handlers, name = endpoint) {
+  return new Outbox({
+    storage, storageKey: `${storageKey}_${name}`, ...handlers,
+    submitBody: (getBody, handleFailure) => submitter.submitBody(`/api/audience/${endpoint}`, getBody, handleFailure),
+  });
 }
 
 /**

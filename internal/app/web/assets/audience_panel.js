@@ -1,12 +1,12 @@
 // The attendee's panel of polls and published questions.
 
-import { formatError } from "./api.js";
-import { loadSubmissions, takeVoteOrder, updateSubmissions } from "./audience_memory.js";
+import { createOutbox, loadSubmissions, takeVoteOrder, updateSubmissions } from "./audience_memory.js";
 import { bindButton, createElement, getElement, ignoreRepeatedClicks, setText, setVisible } from "./dom.js";
 import { bindInvitation } from "./invitation.js";
 import { liveText } from "./live_text.js";
 import { createUserText, formatVoteCount, renderPollResults } from "./poll_results.js";
-import { bindQuestionForm } from "./question_form.js";
+import { QuestionForm } from "./question_form.js";
+import { originStorage } from "./storage.js";
 import { setContent, syncChildren } from "./widgets.js";
 
 /** @typedef {import("./live_text.js").Content} Content */
@@ -23,71 +23,59 @@ function addContents(entries) {
   });
 }
 
+/**
+ * Returns the state of a vote that no server has confirmed, as sentences.
+ * @param {import("./outbox.js").RequestState} request
+ * @param {string} subject What names the vote.
+ */
+function describeUnconfirmedVote({ outcome, reason }, subject) {
+  if (outcome === "sending") return reason ? `Still sending your vote. ${reason}` : "Sending your vote";
+  return `${subject} ${outcome === "refused" ? "is not counted" : "was not confirmed, but it may still count"}. ${reason}`;
+}
+
 export class AudiencePanel {
-  #submitter;
-  #participantName;
-  #isExpanded = false;
+  #isExpanded;
   /** @type {Set<string>} The states of polls that have opened the panel. */
   #announcedKeys = new Set();
-  /** @type {Map<string, number>} The latest choice of each vote that no server has confirmed yet. */
-  #unconfirmedChoices = new Map();
-  /** @type {Map<string, string>} */
-  #voteErrors = new Map();
+  /** The latest choice of each vote that no server has confirmed, by the ID of its poll or question. */
+  #votes;
+  #questionForm;
 
   /**
+   * Binds the controls, and resumes what an earlier page was sending.
    * @param {import("./submitter.js").Submitter} submitter
    * @param {string} participantName
    */
   constructor(submitter, participantName) {
-    this.#submitter = submitter;
-    this.#participantName = participantName;
-  }
-
-  bindControls() {
-    bindQuestionForm(this.#submitter, this.#participantName);
-    bindInvitation(this.#submitter);
+    const renderInvitation = bindInvitation(submitter);
+    this.#questionForm = new QuestionForm(submitter, participantName, () => {
+      this.#renderPanel();
+      renderInvitation();
+    });
+    this.#votes = createOutbox(submitter, "votes", originStorage, {
+      handleConfirmation: ({ id, choice }) => updateSubmissions(({ choices }) => (choices[id] = choice)),
+      // A refusal with a revision means that another device of this person has voted.
+      handleRefusal: (body, { revision }) => (revision >= body.revision ? { ...body, ...takeVoteOrder(revision) } : undefined),
+    });
+    this.#isExpanded = this.#questionForm.hasRequest || this.#votes.listRequests().some(({ outcome }) => outcome !== "refused");
+    this.#votes.resumeRequests();
     ignoreRepeatedClicks((button) => !button.closest("#questions")); // The second click would withdraw the vote.
-    liveText.addEventListener("change", () => this.#renderPanel());
-    addEventListener("storage", () => this.#renderPanel()); // Another tab has voted.
+    for (const source of [liveText, this.#votes]) source.addEventListener("change", () => this.#renderPanel());
     bindButton("toggle-audience", () => {
       this.#isExpanded = !this.#isExpanded;
       this.#renderPanel();
       getElement(this.#isExpanded ? "audience" : "toggle-audience", HTMLElement).focus();
     }, "q");
     bindButton("close-audience", () => getElement("toggle-audience", HTMLElement).click());
+    this.#renderPanel();
   }
 
   /**
-   * Sends one vote on id at a time, so that the last choice is the one that counts.
    * @param {string} id
    * @param {number} choice
    */
-  async #sendVote(id, choice) {
-    const isSending = this.#unconfirmedChoices.has(id);
-    this.#unconfirmedChoices.set(id, choice);
-    this.#voteErrors.delete(id);
-    this.#renderPanel();
-    if (isSending) return;
-    const showFailure = (/** @type {unknown} */ error) => {
-      this.#voteErrors.set(id, `Still sending your vote. ${formatError(error)}`);
-      this.#renderPanel();
-    };
-    try {
-      let [sentChoice, seenRevision] = [choice, 0];
-      const getBody = () => ({ id, choice: (sentChoice = this.#unconfirmedChoices.get(id) ?? choice), ...takeVoteOrder(seenRevision) });
-      do {
-        // A refusal with a revision means that another device of this person has voted.
-        seenRevision = await this.#submitter.submitBody("/api/audience/votes", getBody, showFailure).then(() => 0, (error) => {
-          return error.problem?.revision > seenRevision ? error.problem.revision : Promise.reject(error);
-        });
-        if (!seenRevision) updateSubmissions(({ choices }) => (choices[id] = sentChoice));
-      } while (seenRevision || sentChoice !== this.#unconfirmedChoices.get(id));
-      this.#voteErrors.delete(id);
-    } catch (error) {
-      this.#voteErrors.set(id, `Your vote was not confirmed. ${formatError(error)}`);
-    }
-    this.#unconfirmedChoices.delete(id);
-    this.#renderPanel();
+  #sendVote(id, choice) {
+    this.#votes.sendRequest(id, { id, choice, ...takeVoteOrder(0) });
   }
 
   #renderPanel() {
@@ -100,10 +88,9 @@ export class AudiencePanel {
       this.#isExpanded = true;
       setText("audience-announcement", `${state === "open" ? "New poll" : "Poll results"}: ${text}`);
     }
-    const hasContent = Boolean(index.accepts_questions) || polls.length + questions.length > 0;
+    const hasContent = this.#questionForm.render(index.accepts_questions) || polls.length + questions.length > 0;
     Object.assign(getElement("toggle-audience", HTMLElement), { hidden: !hasContent, ariaExpanded: String(this.#isExpanded) });
     setVisible("audience", hasContent && this.#isExpanded);
-    setVisible("question-form", Boolean(index.accepts_questions));
     setVisible("published", questions.length > 0);
     const { choices } = loadSubmissions();
     const createPoll = () => createElement("section", "card", createUserText("h2"), createElement("div", "poll-options"), Object.assign(createElement("p", "muted"), { role: "status" }));
@@ -120,19 +107,23 @@ export class AudiencePanel {
   #renderPoll(card, { id, state, text, options = [], counts, is_provisional: isProvisional }, confirmedChoice) {
     const [heading, container, status] = card.children;
     setContent(heading, { text });
+    const request = this.#votes.findRequest(id);
+    const countedChoice = !request || request.outcome === "refused" ? confirmedChoice : undefined;
     // The page cannot know of a later vote from another device.
-    const receipt = confirmedChoice === undefined ? "" : `Your vote for “${options[confirmedChoice]}” is counted, unless you changed it on another device.`;
-    let note = receipt ? `${receipt} You can still change it.` : "Choose one. Producers see only the totals.";
+    const receipt = countedChoice === undefined ? "" : `Your vote for “${options[countedChoice]}” is counted, unless you changed it on another device.`;
+    const reason = state === "open" || request?.outcome === "sending" ? request?.reason : ""; // The note says that voting has closed.
+    const voteState = request ? `${describeUnconfirmedVote({ ...request, reason: reason ?? "" }, `Your vote for “${options[request.body.choice]}”`)} ${receipt}` : receipt;
+    let note = request ? voteState : receipt ? `${receipt} You can still change it.` : "Choose one. Producers see only the totals.";
     if (state === "open") {
       syncChildren(container, [...options.keys()], String, () => Object.assign(createElement("button", ""), { dir: "auto" }), (button, choice) => {
-        const isPressed = choice === (this.#unconfirmedChoices.get(id) ?? confirmedChoice);
+        const isPressed = choice === (request?.outcome === "sending" ? request.body.choice : countedChoice);
         setContent(button, { text: options[choice], className: "", isPressed, onClick: () => this.#sendVote(id, choice) });
       });
     } else {
       const voteCount = renderPollResults(container, options, counts);
-      note = `${counts ? formatVoteCount(voteCount) : "Voting has closed"}${isProvisional ? " so far; the result is not final" : ""}. ${receipt}`;
+      note = `${counts ? formatVoteCount(voteCount) : "Voting has closed"}${isProvisional ? " so far; the result is not final" : ""}. ${voteState}`;
     }
-    setContent(status, { text: this.#voteErrors.get(id) ?? (this.#unconfirmedChoices.has(id) ? "Sending your vote" : note) });
+    setContent(status, { text: note.trim() });
   }
 
   /**
@@ -142,10 +133,12 @@ export class AudiencePanel {
    */
   #renderQuestion(item, { id, text, name, voteCount }, confirmedChoice) {
     const [author, button] = item.children[1].children;
-    const isPressed = (this.#unconfirmedChoices.get(id) ?? confirmedChoice) === 1;
-    const action = this.#unconfirmedChoices.has(id) ? "Sending" : isPressed ? "Voted here" : "Vote";
+    const request = this.#votes.findRequest(id);
+    const isPressed = request?.outcome !== "unknown" && (request?.outcome === "sending" ? request.body.choice : confirmedChoice) === 1;
+    const action = request?.outcome === "sending" ? "Sending" : isPressed ? "Voted here" : "Vote";
+    const failure = request?.reason && describeUnconfirmedVote(request, request.body.choice ? "Your vote" : "The withdrawal of your vote");
     setContent(item.children[0], { text });
-    setContent(author, { text: this.#voteErrors.get(id) ?? `${name ?? "Anonymous"} · ${formatVoteCount(voteCount)}` });
+    setContent(author, { text: failure || `${name ?? "Anonymous"} · ${formatVoteCount(voteCount)}` });
     setContent(button, { text: action, label: `${action}: ${text}`, className: "", isPressed, onClick: () => this.#sendVote(id, Number(!isPressed)) });
   }
 }

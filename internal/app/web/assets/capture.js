@@ -256,6 +256,8 @@ export class Capture extends EventTarget {
       const [soundTrack] = stream.getAudioTracks();
       const [track = soundTrack] = stream.getVideoTracks();
       if (source === "screen") track.contentHint = "detail";
+      // The user has seen this device, so it counts as selected in this tab. The browser's default can change while the source is off.
+      else if (!tabStorage.getItem(source)) tabStorage.setItem(source, track.getSettings().deviceId ?? "");
       track.addEventListener("ended", () => this.#handleEnd(source));
       const hasOwnSound = source === "screen" && soundTrack && track.getSettings().displaySurface !== "browser" && !(/** @type {any} */ (soundTrack.getSettings()).restrictOwnAudio);
       if (hasOwnSound) soundTrack.stop();

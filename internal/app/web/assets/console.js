@@ -22,7 +22,7 @@ await startPage(async (session) => {
   const statistics = new StatisticsPanel(control);
   const monitor = new MonitorPanel();
   const replay = new ReplayPanel(session);
-  const moderation = new ModerationPanel();
+  const moderation = new ModerationPanel(session.meeting);
   bindCueForm();
   const showConnected = () => {
     content.hidden = false;

@@ -1,8 +1,10 @@
 // The console's connection, which moves to another server when the current one fails.
 
-import { findAlternativeResponse, formatError, getJSON, getJSONWithFailover, isPermanentError, registerLinkWorker, retry, selectLinkWorkerServer, sendRequest, sleep, streamState, token } from "./api.js";
+import { findAlternativeResponse, formatError, getJSON, getJSONWithFailover, isPermanentError, isRefusal, registerLinkWorker, RequestError, retry, selectLinkWorkerServer, sendRequest, sleep, streamState, token } from "./api.js";
 import { announceTab, reopenDelayMs, watchOtherTabs } from "./console_tabs.js";
 import { setText, setVisible } from "./dom.js";
+import { watchLinkExpiry } from "./link_expiry.js";
+import { tabStorage } from "./storage.js";
 
 const sessionPath = "/api/console/session";
 // The link worker would answer sessionPath for a dead origin from another server. It leaves a request with a query alone.
@@ -19,6 +21,9 @@ const errorDurationMs = 8000;
 // A browser opens six HTTP/1.1 connections to a server, and the streams of three tabs hold them all. A request that has no answer
 // after this time may be waiting for one.
 const connectionWaitMs = 250;
+// A command is not sent again after a reload, since it could undo a later one. The streams show whether it took effect.
+const unansweredCountKey = "unanswered_command_count";
+const unknownOutcomeText = "A command may still take effect, so watch the list of actions before you repeat it.";
 
 /**
  * @typedef {{key: string, label: string, explanation: string}} Reason
@@ -32,6 +37,7 @@ const connectionWaitMs = 250;
  * @property {string[]} region_names
  * @property {Reason[]} reasons
  * @property {number} max_banner_bytes
+ * @property {number | null} expires_in_ms
  * @property {{is_isolated?: boolean}} connectivity
  */
 
@@ -42,6 +48,16 @@ let errorTimer = 0;
 // It is aborted when the page leaves its server, which could otherwise run an unanswered command later.
 let commandController = new AbortController();
 let releaseConnection = () => {};
+let unansweredCount = 0;
+let isUnloading = false;
+// The browser fails the requests of a page that it unloads.
+addEventListener("beforeunload", () => (isUnloading = true));
+
+/** @param {number} change */
+function addUnansweredCommands(change) {
+  unansweredCount += change;
+  if (change > 0 || !isUnloading) tabStorage.setItem(unansweredCountKey, String(unansweredCount));
+}
 
 /** @param {string} path */
 const getURL = (path) => `${serverURL}/api/console/${path}`;
@@ -66,6 +82,7 @@ export async function callServer(method, path, body) {
     return sendRequest(getURL(path), { method, body: JSON.stringify(body), headers: { "Content-Type": "application/json" }, signal });
   };
   const timer = setTimeout(() => releaseConnection(), connectionWaitMs);
+  if (method !== "GET") addUnansweredCommands(1);
   try {
     return await sendOnce();
   } catch (error) {
@@ -74,7 +91,16 @@ export async function callServer(method, path, body) {
     return await sendOnce();
   } finally {
     clearTimeout(timer);
+    if (method !== "GET") addUnansweredCommands(-1);
   }
+}
+
+/**
+ * Reports whether no server has answered the request that threw error. A reverse proxy's response has no problem details.
+ * @param {unknown} error
+ */
+export function isUnanswered(error) {
+  return error instanceof TypeError || error instanceof DOMException || (error instanceof RequestError && !isRefusal(error) && !error.problem.detail);
 }
 
 /** @param {Session} session */
@@ -140,8 +166,7 @@ export async function runCommand(operation, errorID = "action-error") {
     await operation();
     return true;
   } catch (error) {
-    const isUnanswered = error instanceof TypeError || error instanceof DOMException;
-    showError(isUnanswered ? "The server did not answer. A command may still take effect, so watch the list of actions before you repeat it." : formatError(error), errorID);
+    showError(isUnanswered(error) ? `The server did not answer. ${unknownOutcomeText}` : formatError(error), errorID);
     return false;
   }
 }
@@ -168,6 +193,9 @@ export async function startPage(runPage) {
     setText("failure", "");
     serverURLs = session.server_urls;
     registerLinkWorker();
+    void watchLinkExpiry(session, () => getJSON(serverURL + sessionPath)); // The servers end the streams.
+    if (Number(tabStorage.getItem(unansweredCountKey)) > 0) showError(`The page was reloaded before the server answered. ${unknownOutcomeText}`);
+    addUnansweredCommands(0);
     await runPage(session);
   } catch (error) {
     for (const id of ["content", "commands", "alerts"]) setVisible(id, false);

@@ -1,7 +1,7 @@
 // The console's form for a private cue to one speaker.
 
 import { formatError } from "./api.js";
-import { callServer } from "./console_api.js";
+import { callServer, isUnanswered } from "./console_api.js";
 import { getElement, setText, setVisible } from "./dom.js";
 import { setContent, syncChildren } from "./widgets.js";
 
@@ -16,7 +16,7 @@ export function bindCueForm() {
       setText("cue-status", `Delivered to ${name}: ${text}`);
       if (input.value === text) input.value = "";
     } catch (error) {
-      setText("cue-status", formatError(error));
+      setText("cue-status", isUnanswered(error) ? `The server did not answer, so ${name} may or may not have the cue.` : formatError(error));
     }
   });
 }

@@ -1,9 +1,12 @@
 // The console's panels for questions, invited attendees and polls.
 
+import { retry } from "./api.js";
 import { callServer, pollServer, runCommand } from "./console_api.js";
 import { askConfirmation } from "./console_control.js";
 import { createElement, getElement, setText, setVisible } from "./dom.js";
+import { Outbox } from "./outbox.js";
 import { createUserText, formatVoteCount, renderPollResults } from "./poll_results.js";
+import { tabStorage } from "./storage.js";
 import { createRandomID } from "./submitter.js";
 import { setContent, syncChildren } from "./widgets.js";
 
@@ -69,6 +72,38 @@ function listPollCommands({ id, state }) {
   return commands.map((command) => (state === "closed" && command.label === pollCommands.closed.hidden ? { ...command, confirmation } : command));
 }
 
+/**
+ * Saves the form's poll as a draft, once, however often the page is reloaded meanwhile.
+ * @param {string} meeting
+ * @param {() => void} handleSaved
+ */
+function bindPollForm(meeting, handleSaved) {
+  const [form, text, options] = [getElement("poll-form", HTMLFormElement), getElement("poll-text", HTMLInputElement), getElement("poll-options", HTMLTextAreaElement)];
+  const outbox = new Outbox({
+    storage: tabStorage, storageKey: `polls_${meeting}`,
+    submitBody: (getBody, handleFailure) => retry(() => callServer("POST", "polls", getBody()), handleFailure),
+    handleConfirmation: () => {
+      form.reset();
+      handleSaved();
+    },
+  });
+  const renderForm = () => {
+    const [request] = outbox.listRequests();
+    text.readOnly = options.readOnly = request?.outcome === "sending";
+    const outcomeTexts = { sending: "Saving the poll.", refused: "The poll was not saved.", unknown: "The poll was not confirmed, but it may still appear." };
+    setText("poll-status", request ? `${outcomeTexts[request.outcome]} ${request.reason}` : "");
+  };
+  outbox.addEventListener("change", renderForm);
+  form.addEventListener("submit", (event) => {
+    event.preventDefault();
+    const nonce = outbox.listRequests()[0]?.key ?? createRandomID();
+    if (!text.readOnly) outbox.sendRequest(nonce, { text: text.value, options: options.value.split("\n"), nonce });
+  });
+  for (const { body } of outbox.listRequests()) [text.value, options.value, getElement("new-poll", HTMLDetailsElement).open] = [body.text, body.options.join("\n"), true];
+  outbox.resumeRequests();
+  renderForm();
+}
+
 export class ModerationPanel {
   /** @type {import("./console_control.js").Speaker[]} */
   speakers = [];
@@ -78,20 +113,13 @@ export class ModerationPanel {
   #requestCount = 0;
   #isLoading = false;
 
-  constructor() {
+  /** @param {string} meeting */
+  constructor(meeting) {
     this.#stateSelect.append(...Object.keys(questionStateNames).map((state) => new Option("", state)));
     this.#stateSelect.addEventListener("change", () => this.#loadOverview());
     this.#queryInput.addEventListener("input", () => this.#loadOverview());
     setInterval(() => this.#isLoading || this.#loadOverview(), pollIntervalMs);
-    const form = getElement("poll-form", HTMLFormElement);
-    let nonce = createRandomID();
-    form.addEventListener("submit", async (event) => {
-      event.preventDefault();
-      const body = { text: getElement("poll-text", HTMLInputElement).value, options: getElement("poll-options", HTMLTextAreaElement).value.split("\n"), nonce };
-      if (!(await this.#sendCommand({ method: "POST", path: "polls", body }))) return;
-      nonce = createRandomID();
-      form.reset();
-    });
+    bindPollForm(meeting, () => this.#loadOverview());
   }
 
   /** @param {boolean} isActive */
@@ -106,10 +134,9 @@ export class ModerationPanel {
 
   /** @param {Omit<Command, "label">} command */
   async #sendCommand({ method, path, body, confirmation }) {
-    if (confirmation && !(await askConfirmation(confirmation))) return false;
-    const isDone = await runCommand(() => callServer(method, path, body));
+    if (confirmation && !(await askConfirmation(confirmation))) return;
+    await runCommand(() => callServer(method, path, body));
     this.#loadOverview();
-    return isDone;
   }
 
   async #loadOverview() {

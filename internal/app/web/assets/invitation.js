@@ -1,11 +1,13 @@
 // Asks for the attendee's consent when a producer invites them on air.
 
-import { formatError, sendRequest, token } from "./api.js";
-import { loadSubmissions } from "./audience_memory.js";
+import { sendRequest, token } from "./api.js";
+import { createOutbox, loadSubmissions } from "./audience_memory.js";
 import { bindButton, getElement, setText, setVisible } from "./dom.js";
 import { liveText } from "./live_text.js";
+import { tabStorage } from "./storage.js";
 
 const originTimeoutMs = 2000;
+const replyKey = "reply";
 
 /** Reports whether this page's origin can open the speaker page. A guest stays there if so, since it stores their choices and receipts. */
 async function isOriginAvailable() {
@@ -14,28 +16,52 @@ async function isOriginAvailable() {
   return sendRequest("/api/options", { signal: AbortSignal.timeout(originTimeoutMs) }).then(() => true, () => false);
 }
 
-/** @param {import("./submitter.js").Submitter} submitter */
+/**
+ * Opens the speaker page if the response to a reply has a link.
+ * @param {{server_url?: string, token?: string}} link
+ */
+async function openGuestLink(link) {
+  if (!link.token) return;
+  const parameters = new URLSearchParams({ token: link.token, attendee_token: token });
+  const origin = (await isOriginAvailable()) ? "" : link.server_url;
+  // The guest returns to the audience on that origin, which lacks their choice.
+  if (origin) parameters.set("upload_limit", getElement("upload-limit", HTMLSelectElement).value);
+  location.assign(`${origin}/speaker#${parameters}`);
+}
+
+/**
+ * Returns the function that shows the invitation. The caller uses it when this browser has learned the ID of a question.
+ * @param {import("./submitter.js").Submitter} submitter
+ */
 export function bindInvitation(submitter) {
-  /** @type {string | undefined} */
+  /** @type {string | undefined} The invitation that awaits a reply. */
   let invitationID;
-  liveText.addEventListener("change", () => {
-    const { invitations } = /** @type {import("./live_text.js").Index} */ (liveText.getValue("index") ?? {});
-    invitationID = loadSubmissions().questionIDs.map((id) => invitations?.[id]).find(Boolean);
-    setVisible("invitation", invitationID !== undefined);
-    if (!invitationID) setText("invitation-status", "");
+  /** @type {string | undefined} The meeting's state lists it for a moment after its confirmation. */
+  let answeredID;
+  // The meeting's state stops listing an accepted invitation, so only the stored reply leads a reloaded page to the guest's link.
+  const outbox = createOutbox(submitter, "replies", tabStorage, {
+    handleConfirmation: (body, link) => {
+      answeredID = body.id;
+      return outbox.findRequest(replyKey)?.body.state === "accepted" && openGuestLink(link);
+    },
   });
-  const showFailure = (/** @type {unknown} */ error) => setText("invitation-status", formatError(error));
-  const sendReply = async (/** @type {string} */ state) => {
-    const body = { id: invitationID, state };
-    const link = await submitter.submitBody("/api/audience/replies", () => body, showFailure);
-    setVisible("invitation", false);
-    if (!link.token) return;
-    const parameters = new URLSearchParams({ token: link.token, attendee_token: token });
-    const origin = (await isOriginAvailable()) ? "" : link.server_url;
-    // The guest returns to the audience on that origin, which lacks their choice.
-    if (origin) parameters.set("upload_limit", getElement("upload-limit", HTMLSelectElement).value);
-    location.assign(`${origin}/speaker#${parameters}`);
+  const renderInvitation = () => {
+    const { invitations } = /** @type {import("./live_text.js").Index} */ (liveText.getValue("index") ?? {});
+    invitationID = loadSubmissions().questionIDs.map((id) => invitations?.[id]).find((id) => id && id !== answeredID);
+    const stored = outbox.findRequest(replyKey);
+    const request = stored && (stored.outcome === "sending" || (invitationID ?? stored.body.id) === stored.body.id) ? stored : undefined;
+    setVisible("invitation", invitationID !== undefined || request?.body.state === "accepted");
+    setText("invitation-status", !request ? "" : request.outcome === "sending" ? `Sending your reply. ${request.reason}` : `Your reply was not confirmed. ${request.reason}`);
   };
-  bindButton("accept-invitation", () => sendReply("accepted").catch(showFailure));
-  bindButton("decline-invitation", () => sendReply("declined").catch(showFailure));
+  const sendReply = (/** @type {string} */ state) => {
+    const request = outbox.findRequest(replyKey);
+    // "No, thanks" only closes an invitation whose acceptance has failed.
+    if (!invitationID && request?.outcome !== "sending" && state === "declined") return outbox.discardRequest(replyKey);
+    outbox.sendRequest(replyKey, { id: invitationID ?? request?.body.id, state });
+  };
+  for (const source of [liveText, outbox]) source.addEventListener("change", renderInvitation);
+  outbox.resumeRequests();
+  bindButton("accept-invitation", () => sendReply("accepted"));
+  bindButton("decline-invitation", () => sendReply("declined"));
+  return renderInvitation;
 }

@@ -2,6 +2,7 @@
 
 import { formatError, getJSON, isPermanentError, registerLinkWorker, RequestError, retry, sendRequest, sleep, token } from "./api.js";
 import { setText } from "./dom.js";
+import { watchLinkExpiry } from "./link_expiry.js";
 import { selectRegion, shuffleServers } from "./regions.js";
 import { ReplayPlayer } from "./replay_player.js";
 
@@ -79,6 +80,7 @@ async function startPage(player) {
   document.title = `${meeting.name} – replay`;
   setText("title", meeting.name);
   registerLinkWorker();
+  void watchLinkExpiry(meeting, () => getJSON("/api/replay")); // The next check of the source ends the playback.
   const region = await selectRegion(meeting.regions, meeting.region, true);
   await playReplay(player, [...new Set([region, ...meeting.regions].flatMap(shuffleServers))]);
 }

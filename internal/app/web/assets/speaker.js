@@ -1,11 +1,12 @@
 // The speaker page. From a server it runs the speaker program itself, and from the agent it uses the agent's.
 
-import { formatError, getJSONWithFailover, linkParameters, retry, token } from "./api.js";
+import { formatError, linkParameters, requestMeeting, retry, sleep, token } from "./api.js";
 import { Capture, deviceSources } from "./capture.js";
 import { bindButton, bindCopyButton, getElement, ignoreRepeatedClicks, setText, setVisible } from "./dom.js";
 import { findMissingFeature } from "./frame_player.js";
 import { GreenRoom } from "./green_room.js";
 import { openAgent, quotedLink } from "./handoff.js";
+import { watchLinkExpiry } from "./link_expiry.js";
 import { selectRegion } from "./regions.js";
 import { restrictStoredSharing } from "./sharing.js";
 import { startSleepMeter } from "./sleep_meter.js";
@@ -14,6 +15,8 @@ import { LevelMeter, renderControls, renderDevices, renderState } from "./speake
 import { Tile } from "./tile.js";
 
 const renderIntervalMs = 100;
+// The page stops this long before its link expires, so that a server that has to be dialed anew still takes the last media.
+const uploadDurationMs = 5000;
 // Only a guest has one: an attendee who speaks at a producer's invitation.
 const attendeeToken = linkParameters.get("attendee_token");
 
@@ -84,6 +87,15 @@ class SpeakerPage {
   /** Runs until the program fails. */
   async run() {
     await this.#program.runProgram(this.#capture, (state) => this.#handleState(state)).finally(() => this.#endCapture());
+  }
+
+  /** Ends the capture. Once the servers have its media, a reload ends the reception too, and shows their refusal of the link. */
+  async stopBeforeExpiry() {
+    this.#endCapture();
+    this.#publishError = "Your link has expired, so this page has stopped sending your sound and picture";
+    await sleep(uploadDurationMs + 1000); // An expiry is rounded to a second.
+    while (this.#lastState?.saved_lag_ms) await sleep(renderIntervalMs);
+    location.reload();
   }
 
   /** Follows the first state, which can forbid any capture. */
@@ -269,7 +281,8 @@ async function startPage() {
   setVisible("leave-stage", attendeeToken !== null);
   bindButton("leave-stage", returnToAudience);
   /** @type {Meeting} */
-  const meeting = (await retry(() => getJSONWithFailover("", "/api/meeting"), (error) => setText("loading", formatError(error)))).body;
+  const meeting = await retry(requestMeeting, (error) => setText("loading", formatError(error)));
+  const expiry = watchLinkExpiry(meeting, requestMeeting, uploadDurationMs);
   if (meeting.role !== "speaker") throw new Error("this page is for speakers. Open the link from your invitation");
   document.title = `Speaking in ${meeting.name}`;
   setText("title", meeting.name);
@@ -280,7 +293,10 @@ async function startPage() {
   const missingFeature = region && findMissingFeature(["WebAssembly", "AudioEncoder", "VideoEncoder"]);
   if (missingFeature) throw new Error(missingFeature);
   const program = region ? new (await import("./page_program.js")).PageProgram(meeting, await region) : new (await import("./agent_program.js")).AgentProgram(meeting);
-  await new SpeakerPage(meeting, program).run();
+  const page = new SpeakerPage(meeting, program);
+  // The servers end a guest's turn.
+  if (!attendeeToken) void expiry.then(() => page.stopBeforeExpiry());
+  await page.run();
 }
 
 // A page that enters the back/forward cache has left the meeting.

@@ -22,7 +22,8 @@ func TestSpeakerPageOfAnotherAddressHidesCuesWhileTheFirstSharesAScreen(t *testi
 	presenter.waitForText("#preview-stage", "Your screen")
 	relay.update(func() { relay.speakerStatus.Cues = []speakerwire.Cue{{ID: 1, Text: "2 minutes"}} })
 	presenter.waitForText("#privacy-note", "You have a cue")
-	second.waitForTrue(`document.title.includes("Cue")`)
+	// A page shows neither until it has queried the locks of other tabs.
+	second.waitForTrue(`document.title.includes("Cue") && ["#cues", "#privacy-panel"].some((selector) => document.querySelector(selector).checkVisibility())`)
 	if bug := knownbug.ExpectFailure(t, "n-cue1", "^the second page shows"); getValue[bool](second, `document.querySelector("#cues").checkVisibility()`) {
 		bug.Error("the second page shows the cue during the screen share, expected it hidden")
 	}

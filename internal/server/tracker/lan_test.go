@@ -13,7 +13,7 @@ func (cell *cell) addOffice(memberCount int) {
 	for index := range memberCount {
 		cell.addPeer(wire.Symmetric, "office", 25e6)
 		report := &cell.peers[len(cell.peers)-1].report
-		if report.SiteRate, report.SiteRoundTrip = 25e6/8, 10*time.Millisecond; index%10 == 0 {
+		if report.SiteRate, report.SiteRoundTrip = 17e6/8, 10*time.Millisecond; index%10 == 0 {
 			cell.runTicks(2)
 		}
 	}
@@ -42,5 +42,44 @@ func TestServerSuppliesTheEntryOfALargeLAN(t *testing.T) {
 				t.Errorf("stripe %d enters the office from the home %x, expected the server", index, supplier.id)
 			}
 		}
+	}
+}
+
+func (cell *cell) countServerCopies(index int) (count int) {
+	for _, own := range cell.peers {
+		if own.suppliers[index] == wire.ServerSupplier {
+			count++
+		}
+	}
+	return count
+}
+
+func TestLANTakesCopiesForItsDepthOnlyAfterProbesOfItsLink(t *testing.T) {
+	const memberCount, tickCount = 600, 300
+	for name, testCase := range map[string]struct {
+		probeResult                wire.PeerID
+		maxMeanDepth               float64
+		minCopyCount, maxCopyCount int
+	}{"probes fail": {wire.NoSupplier, 7, 1, 1}, "probes pass": {wire.ServerSupplier, 3.7, 3, memberCount / 30}} {
+		t.Run(name, func(t *testing.T) {
+			meeting := newOffice(t, 1, memberCount)
+			for _, own := range meeting.peers {
+				own.report.ReachedPeer = testCase.probeResult
+			}
+			meeting.runTicks(tickCount)
+			meeting.checkPaths(0)
+			depthSum := 0
+			for _, own := range meeting.peers {
+				depthSum += meeting.getAudioDepth(own)
+			}
+			if meanDepth := float64(depthSum) / memberCount; meanDepth > testCase.maxMeanDepth {
+				t.Errorf("the mean depth is %.2f, expected at most %.1f", meanDepth, testCase.maxMeanDepth)
+			}
+			for index := range meeting.tracker.GetLayout().GetLevelStripes(stripe.FullLevel).IterateIndices() {
+				if count := meeting.countServerCopies(index); count < testCase.minCopyCount || count > testCase.maxCopyCount {
+					t.Errorf("stripe %d enters %d times, expected %d to %d", index, count, testCase.minCopyCount, testCase.maxCopyCount)
+				}
+			}
+		})
 	}
 }

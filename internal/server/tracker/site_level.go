@@ -109,10 +109,13 @@ func (member *Member) isVideoEntry() bool {
 	return false
 }
 
-// handleReport applies its site's limit to member, or lifts the limit if report has a passed probe.
+// handleReport applies its site's limit to member, or lifts the limit if report has a passed probe. Without a limit, probes test for more copies.
 func (sites *siteLevels) handleReport(member *Member, report *wire.Report) {
 	now := sites.topology.now
 	level := member.getSiteLevelLimit(now)
+	if level == stripe.FullLevel && member.hasLANNeighbor() {
+		sites.probeForCopies(member, report)
+	}
 	if level == stripe.FullLevel || member.isWaiting {
 		return
 	}

@@ -1,0 +1,96 @@
+package tracker
+
+import (
+	"slices"
+	"time"
+
+	"example.com/meshrelay/internal/base/clock"
+	"example.com/meshrelay/internal/protocol/media/stripe"
+	"example.com/meshrelay/internal/protocol/wire"
+)
+
+const (
+	// A further copy needs probesPerCopy simultaneous probes, of which each adds the rate of one copy. The rest is for key frames.
+	probesPerCopy = 2
+	// maxCopyStep bounds the copies that one round of probes tests, and so the overload of a link that fails it.
+	maxCopyStep = 2
+	// maxCopyProbeInterval bounds the interval, which doubles with each round that fails.
+	maxCopyProbeInterval = 4 * time.Minute
+)
+
+// copyAllowance is the number of copies for which the link into a LAN has shown room, and the round of probes that tests more.
+type copyAllowance struct {
+	// provenCount becomes testedCount when every member of pending has reported a passed probe.
+	provenCount, testedCount int32
+	pending                  []wire.PeerID
+	// isExhausted is true if a subtree has needed another copy since the last round.
+	isExhausted bool
+	nextRound   clock.Instant
+	interval    time.Duration
+}
+
+// getDepthLimit returns the most hops in the LAN of own before it is worth a copy of its own.
+func (placement *placement) getDepthLimit(own *node) int {
+	site := own.member.site
+	copyCount := site.entryCounts[own.tree.index]
+	if !own.isEntry() {
+		copyCount++
+	}
+	if copyCount > site.copies.provenCount || placement.capacity.isServerBusy() {
+		return maxLocalDepth
+	}
+	return targetLocalDepth
+}
+
+// followAudioEntry supplies the video of own from the server if its member's audio is one of the copies that the site's link has room
+// for. The trees of the LAN then stay alike.
+func (placement *placement) followAudioEntry(own *node) bool {
+	base := &own.member.nodes[stripe.Base]
+	return own.tree.index > stripe.SecondBase && base.isEntry() && min(base.weight, own.weight) >= minCopyWeight &&
+		placement.getDepthLimit(base) == targetLocalDepth && (own.isOnServer() || placement.server.placeOnServer(own, false))
+}
+
+// shortenLAN makes the member of base an entry if its subtree exceeds targetLocalDepth, or has the site's link tested for that.
+func (placement *placement) shortenLAN(base *node) bool {
+	member := base.member
+	if base.weight < minCopyWeight || base.getLocalDepth()+base.getLocalHeight() <= targetLocalDepth || len(member.site.officeRelays) > 0 ||
+		member == member.site.standby || !member.isAvailable(placement.topology.now) || placement.capacity.isServerBusy() {
+		return false
+	}
+	if placement.getDepthLimit(base) > targetLocalDepth {
+		member.site.copies.isExhausted = true
+		return false
+	}
+	for index := range member.nodes {
+		if own := &member.nodes[index]; own.isLocal && index != stripe.SecondBase && !placement.server.placeOnServer(own, false) {
+			break
+		}
+	}
+	return !base.isLocal
+}
+
+// probeForCopies takes the result of the member's probe from report, and starts a round of probes that is due.
+func (sites *siteLevels) probeForCopies(member *Member, report *wire.Report) {
+	now, own := sites.topology.now, member.site
+	copies := &own.copies
+	if index := slices.Index(copies.pending, member.id); index >= 0 && report.ReachedPeer == wire.ServerSupplier {
+		if copies.pending = slices.Delete(copies.pending, index, index+1); len(copies.pending) == 0 {
+			copies.provenCount, copies.interval, copies.nextRound = copies.testedCount, 0, now
+		}
+	}
+	if !copies.isExhausted || now < copies.nextRound || member.IsSiteCongested(now) {
+		return
+	}
+	// Only the copies that flow during the probes count, and those of audio alone load the link little.
+	flowingCount := own.entryCounts[len(own.members[0].nodes)-1]
+	step := min(flowingCount, maxCopyStep)
+	copies.interval = min(max(2*copies.interval, minSiteProbeInterval), maxCopyProbeInterval)
+	copies.testedCount, copies.pending, copies.isExhausted, copies.nextRound = flowingCount+step, nil, false, now.Add(copies.interval)
+	start := sites.topology.random.IntN(len(own.members))
+	for offset := 0; offset < len(own.members) && len(copies.pending) < int(probesPerCopy*step); offset++ {
+		if prober := own.members[(start+offset)%len(own.members)]; prober.level == stripe.FullLevel && prober.isAvailable(now) {
+			copies.pending = append(copies.pending, prober.id)
+			sites.outbox.SendDirective(prober, wire.Directive{Action: wire.ProbeSiteLinkAction})
+		}
+	}
+}

@@ -93,6 +93,9 @@ func (governor *qualityGovernor) takeStarvation() (isStarved bool) {
 
 // handleTick applies the measurements of the downlink, and tests a limited one.
 func (governor *qualityGovernor) handleTick(now clock.Instant, isOnFallbackStream bool) {
+	if governor.mesh.GetCounters().PolicerVerdicts != governor.totals.PolicerVerdicts {
+		governor.resetLevel()
+	}
 	if governor.mesh.IsProcessorOverloaded() {
 		governor.isProcessorBusy = governor.isProcessorBusy || governor.isLevelSettled(now)
 	} else if governor.isProcessorBusy {
@@ -104,8 +107,8 @@ func (governor *qualityGovernor) handleTick(now clock.Instant, isOnFallbackStrea
 		governor.overloadCount = downlink.GetOverloadCount()
 		governor.isLimitInDoubt = isOnFallbackStream && (governor.riseTime == 0 || now.Sub(governor.riseTime) >= relapseDuration)
 		governor.fitLevel(now, downlink.GetCapacity())
-	case governor.mesh.IsProbingSiteLink():
-		governor.mesh.ProbeSiteLink()
+	case governor.mesh.HasRequestedProbe():
+		governor.mesh.RunRequestedProbe()
 	case (governor.maxLevel < stripe.FullLevel || downlink.GetCapacity() > 0) && now >= governor.probeTime:
 		governor.probeDownlink(now)
 	}

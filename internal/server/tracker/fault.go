@@ -105,6 +105,9 @@ func newFaultHandler(topology *topology, capacity *uploadCapacity, sites *siteRe
 }
 
 func (faults *faultHandler) handleFault(now clock.Instant, member *Member, fault wire.Fault) (isCurrent bool) {
+	if fault.Reason == wire.PolicedFault {
+		return faults.prober.notePolicer(member)
+	}
 	if faults.siteLoss.isCausedBySiteLink(member, fault) {
 		return false
 	}

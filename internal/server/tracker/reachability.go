@@ -100,7 +100,20 @@ func (prober *reachabilityProber) noteUnreachable(member, supplier *Member) {
 	if member.profile.Reachability == wire.Open && supplier.profile.Reachability == wire.Symmetric {
 		lowered = wire.Cone // A firewall before its public address filters as a cone NAT does.
 	}
-	prober.setReachability(member, lowered)
+	prober.lowerReachability(member, lowered)
+}
+
+// notePolicer treats the member as one without UDP, and reports whether that is new. It passes a probe only with padding at the media's rate.
+func (prober *reachabilityProber) notePolicer(member *Member) (isNew bool) {
+	if isNew = member.profile.Reachability != wire.Blocked; isNew {
+		prober.lowerReachability(member, wire.Blocked)
+	}
+	return isNew
+}
+
+// lowerReachability replaces the member's suppliers outside its site, and schedules a probe of the verdict.
+func (prober *reachabilityProber) lowerReachability(member *Member, reachability wire.Reachability) {
+	prober.setReachability(member, reachability)
 	member.probeTimer.restartTimer(prober.topology.now)
 	for index := range member.nodes {
 		if own := &member.nodes[index]; own.getSupplierID().IsAttendee() && !member.sharesSite(own.parent.member) {

@@ -34,6 +34,8 @@ const (
 	// such fall within relapseDuration of a rise.
 	minBackoff, maxBackoff = 4 * time.Second, 2 * time.Minute
 	relapseDuration        = 30 * time.Second
+	// A policer drops media beside the padding. While it costs no level, its tests are delayed by half its age, up to maxPolicedProbeDelay.
+	maxPolicedProbeDelay = 30 * time.Second
 )
 
 // qualityGovernor is the only owner of the highest level that this attendee accepts. The level falls when the downlink
@@ -158,6 +160,9 @@ func (governor *qualityGovernor) probeDownlink(now clock.Instant) {
 	switch measuredRate := downlink.Queue.TakeRate(); {
 	case verdict == pathrate.TooNarrow && downlink.GetCapacity() > 0:
 		governor.hasFailedProbe = true
+		if governor.maxLevel == stripe.FullLevel && governor.mesh.IsLANPathPoliced() {
+			governor.probeTime = governor.probeTime.Add(min(now.Sub(governor.overloadTime)/2, maxPolicedProbeDelay))
+		}
 		isWidening := 2*measuredRate > 3*downlink.GetCapacity()
 		if measuredRate > 0 {
 			governor.setCapacity(max((downlink.GetCapacity()+min(measuredRate, 2*downlink.GetCapacity()))/2, min(downlink.GetCapacity(), governor.getRequiredRate(governor.maxLevel))))

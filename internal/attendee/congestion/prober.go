@@ -33,6 +33,8 @@ type Prober struct {
 	IsBrief bool
 	// bestCapacity is the highest result of this measurement.
 	bestCapacity int
+	// hasLoss is true if one of its trains has lost a policer's share of packets.
+	hasLoss bool
 
 	trainID    uint8
 	length     uint8
@@ -46,7 +48,7 @@ func (prober *Prober) IsRunning() bool { return prober.deadline != 0 }
 
 // Start begins a measurement.
 func (prober *Prober) Start(now clock.Instant) {
-	prober.bestCapacity = 0
+	prober.bestCapacity, prober.hasLoss = 0, false
 	prober.startTrain(now, firstTrainLength)
 }
 
@@ -77,6 +79,8 @@ func (prober *Prober) HandleResult(now clock.Instant, result wire.TrainResult) (
 	if !prober.IsRunning() || result.TrainID != prober.trainID || prober.queryCount == 0 {
 		return 0
 	}
+	lostCount := int(prober.length) - int(result.ReceivedCount)
+	prober.hasLoss = prober.hasLoss || lostCount >= minPolicedLossCount && 100*lostCount >= minPolicedLossPercent*int(prober.length)
 	if result.ReceivedCount < 2 {
 		prober.startTrain(now.Add(resultTimeout), firstTrainLength)
 		return 0
@@ -100,6 +104,9 @@ func (prober *Prober) HandleResult(now clock.Instant, result wire.TrainResult) (
 	}
 	return prober.bestCapacity
 }
+
+// HasLoss reports whether the last measurement has lost packets as behind a policer. Those that pass it show the link's rate, and not the policer's.
+func (prober *Prober) HasLoss() bool { return prober.hasLoss }
 
 // ApplyCapacity passes a result of HandleResult to controller. With IsWindowLimited it is only a lower bound: a loss or an idle
 // period has shrunk the window since the first measurement, and the link is no slower.

@@ -71,7 +71,7 @@ func (mesh *Mesh) IsLevelUseful(level stripe.Level) bool {
 // SetSiteCongested takes wire.Status.IsSiteCongested of the primary server.
 func (mesh *Mesh) SetSiteCongested(isCongested bool) {
 	if isCongested {
-		mesh.supervisor.backoff.congestionEnd = mesh.now.Add(congestionMemory)
+		mesh.downlink.siteCongestionEnd = mesh.now.Add(congestionMemory)
 	}
 }
 

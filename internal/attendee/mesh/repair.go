@@ -110,7 +110,8 @@ func (chunks *chunkRepairer) noteLateChunk(entry *store.Entry) {
 	index := entry.Stripes.GetFirst()
 	isRefused := chunks.now.Sub(chunks.suppliers.retryTimes[chunks.store.Layout.GetClass(index)]) < time.Second &&
 		!chunks.table.isRepairedOnLAN(&chunks.table.states[index])
-	if entry.AnnounceTime.Sub(entry.CaptureTime) < sourceLateAge && !isRefused && !chunks.table.states[index].isWaitingForSource {
+	if entry.AnnounceTime.Sub(entry.CaptureTime) < sourceLateAge && !isRefused && !chunks.table.states[index].isWaitingForSource &&
+		!chunks.suppliers.isLateUpstream(&chunks.table.states[index]) {
 		chunks.counters.LateChunks++
 	}
 }

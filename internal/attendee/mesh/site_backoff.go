@@ -31,13 +31,11 @@ type siteBackoff struct {
 	// staleSince is when the audio became stale or the last backoff ended, and 0 while the audio is fresh.
 	staleSince, end, nextFault clock.Instant
 	duration                   time.Duration
-	// congestionEnd is congestionMemory after the last wire.Status with IsSiteCongested.
-	congestionEnd clock.Instant
 }
 
 // isSparingSiteLink reports whether this attendee leaves all rescues and leases to the members that bring the media into its site.
 func (supervisor *stripeSupervisor) isSparingSiteLink() bool {
-	return supervisor.now < supervisor.backoff.congestionEnd && supervisor.backoff.isInside
+	return supervisor.now < supervisor.downlink.siteCongestionEnd && supervisor.backoff.isInside
 }
 
 func (supervisor *stripeSupervisor) updateInside() {

@@ -84,6 +84,9 @@ func (uplink *uplinkState) handleTrainMessage(link *peerlink.Link, train *peerli
 	return wire.Dispatch(body, wire.ParseTrainResult, func(result wire.TrainResult) {
 		// An interim result would make the tracker plan the site as homes, and then again as a LAN.
 		if capacity := uplink.site.prober.HandleResult(uplink.now, result); capacity > 0 && !uplink.site.prober.IsRunning() {
+			if rate := uplink.site.controller.GetMeasuredRate(); rate > 0 && uplink.isOnLAN() && uplink.site.prober.HasLoss() {
+				capacity = min(capacity, rate)
+			}
 			uplink.site.prober.ApplyCapacity(uplink.now, &uplink.site.controller, capacity)
 		}
 	})

@@ -86,7 +86,8 @@ func (mesh *Mesh) ProbeDownlink(targetRate int) pathrate.Verdict {
 	}
 	verdict := probe.TakeVerdict(mesh.now)
 	if verdict != pathrate.NoVerdict {
-		probe.needsServer = verdict == pathrate.Refused && !probe.source.isServer
+		mayBePolicedSource := verdict == pathrate.TooNarrow && downlink.isLANPathPoliced && downlink.level < stripe.FullLevel
+		probe.needsServer = (verdict == pathrate.Refused || mayBePolicedSource) && !probe.source.isServer
 	} else if trainID, packetCount := probe.TakeDuePackets(mesh.now); packetCount > 0 {
 		peerlink.Send(mesh.sender, &probe.source.Link, wire.Padding{TrainID: trainID, Count: uint8(min(packetCount, math.MaxUint8))})
 	}

@@ -1,14 +1,10 @@
 package mesh
 
-import (
-	"time"
-
-	"example.com/meshrelay/internal/base/clock"
-)
+import "time"
 
 const (
-	// starvationWindow exceeds a stall of Wi-Fi, and the interval of idle manifests.
-	starvationWindow = 500 * time.Millisecond
+	// pathWindow is that of the starvationDetector and the policerDetector. It exceeds a stall of Wi-Fi, and the interval of idle manifests.
+	pathWindow = 500 * time.Millisecond
 	// Audio starves in a window of which manifests cover less than 1/starvedCoverageDivisor.
 	starvedCoverageDivisor = 4
 )
@@ -16,7 +12,6 @@ const (
 // starvationDetector finds a path that passes a few packets and no audio. Those are too few for congestion.Downlink to find an
 // overload, and enough to keep a session. A path that passes nothing, or a silent source, shows no loss.
 type starvationDetector struct {
-	windowEnd clock.Instant
 	// These cover the current window. coveredTime is the region time that its new manifests span.
 	receivedCount, lostCount int
 	coveredTime              time.Duration
@@ -28,11 +23,8 @@ func (detector *starvationDetector) addPacket(lostCount int) {
 	detector.receivedCount, detector.lostCount = detector.receivedCount+1, detector.lostCount+lostCount
 }
 
-func (detector *starvationDetector) checkWindow(now clock.Instant) {
-	if now >= detector.windowEnd {
-		isStarved := detector.coveredTime < starvationWindow/starvedCoverageDivisor && (detector.isStarved || detector.lostCount > detector.receivedCount)
-		*detector = starvationDetector{windowEnd: now.Add(starvationWindow), isStarved: isStarved}
-	}
+func (detector *starvationDetector) finishWindow() {
+	*detector = starvationDetector{isStarved: detector.coveredTime < pathWindow/starvedCoverageDivisor && (detector.isStarved || detector.lostCount > detector.receivedCount)}
 }
 
 // IsAudioStarved reports whether the downlink loses most manifests.

@@ -1,0 +1,29 @@
+package congestion_test
+
+import (
+	"testing"
+
+	"example.com/meshrelay/internal/attendee/congestion"
+)
+
+func TestOnlyRepeatedHeavyLossIsAPolicer(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		packetCount int
+		gaps        []int
+		isPoliced   bool
+	}{
+		"clipped key frame":     {60, []int{3, 0, 2, 4}, true},
+		"burst of a radio link": {40, []int{0, 12, 0}, false},
+		"random loss":           {100, []int{1, 2, 1, 1}, false},
+		"idle path":             {6, []int{1, 1}, false},
+	} {
+		var sample congestion.LossSample
+		sample.AddPackets(testCase.packetCount)
+		for _, lostCount := range testCase.gaps {
+			sample.AddGap(lostCount)
+		}
+		if isPoliced := sample.IsPoliced(); isPoliced != testCase.isPoliced {
+			t.Errorf("%s: IsPoliced is %t for the gaps %v in %d packets, expected %t", name, isPoliced, testCase.gaps, testCase.packetCount, testCase.isPoliced)
+		}
+	}
+}

@@ -14,8 +14,10 @@
 //
 //   - Server: The program meshrelay server in its own process, configured by files as in production.
 //
-//   - Attendee, speaker: The state machine of the product, many per worker. Each has its own keys, and verifies every
-//     chunk itself. Those of one loop share the verification of equal signatures. A speaker spools to a real disk.
+//   - Attendee, speaker: The state machine of the product, many per worker. Each has its own keys, and checks every
+//     chunk. Those of one loop share the copies and digests of equal chunks, and the verification of equal signatures.
+//     It sees the due time of each event, so that its worker's backlog delays only what it sends to other loops.
+//     A speaker spools to a real disk.
 //
 //   - Page: The same state machine on the simulator's model of a browser's WebRTC stack. It reaches the server process
 //     by a real WebSocket, and asks it for its address by real STUN.
@@ -47,7 +49,7 @@
 //
 // At the end, every server is killed in the same way. The recording is the union of the disks of the servers that no
 // event has left down, and every copy of every chunk is compared with what the speaker sent. server_cpu_seconds comes
-// from wait4, and server_max_rss_bytes from VmHWM.
+// from the process's CPU clock, and server_max_rss_bytes from VmHWM.
 //
 // Event loops wake at most once a millisecond, so servers of one region are 1 to 5 ms apart instead of 0.5 ms. Servers
 // of one region in different workers each get the full backbone bandwidth.

@@ -51,7 +51,7 @@
 // event has left down, and every copy of every chunk is compared with what the speaker sent. server_cpu_seconds comes
 // from the process's CPU clock, and server_max_rss_bytes from VmHWM.
 //
-// Event loops wake at most once a millisecond, so servers of one region are 1 to 5 ms apart instead of 0.5 ms. Servers
+// Event loops wake at most once in 1 or 2 ms, so servers of one region are 1 to 5 ms apart instead of 0.5 ms. Servers
 // of one region in different workers each get the full backbone bandwidth.
 //
 // # Several workers

@@ -13,7 +13,7 @@ import (
 const (
 	// maxSliceDuration is below the least delay between two attendees in the scenarios. A loop of clients runs a backlog in slices of
 	// that length, so that none of its clients gets further ahead of another.
-	maxSliceDuration = 2 * time.Millisecond
+	maxSliceDuration = 3 * time.Millisecond
 	// prefetchCount is about the number of cache misses that a processor overlaps.
 	prefetchCount = 16
 	noHost        = -1

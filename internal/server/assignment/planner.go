@@ -1,10 +1,12 @@
 package assignment
 
 import (
+	"math"
 	"slices"
 	"time"
 
 	"example.com/meshrelay/internal/base/clock"
+	"example.com/meshrelay/internal/protocol/deployment"
 	"example.com/meshrelay/internal/protocol/settings"
 	"example.com/meshrelay/internal/protocol/wire"
 )
@@ -190,12 +192,14 @@ func (plan placementPlan) findBestCell(index int, isBackup bool) (best wire.Cell
 		best, firstServer, serverCount = plan.Groups[index].Primary, int(plan.Groups[index].Primary.Server)+1, serverCount-1
 	}
 	bestCost = 2 * unstableLoad
+	var loads regionLoads
+	plan.countGroups(&loads, index, isBackup)
 	for offset := range serverCount {
 		serverIndex := (firstServer + offset) % len(plan.servers)
 		server := &plan.servers[serverIndex]
 		for shard := 0; server.isAvailable && shard < server.shardCount; shard++ {
 			cell := wire.CellID{Server: uint8(serverIndex), Shard: uint8(shard)}
-			cost := plan.getLoad(index, isBackup, cell)
+			cost := loads.getLoad(cell)
 			if !server.isStable {
 				cost += unstableLoad
 			}
@@ -207,20 +211,33 @@ func (plan placementPlan) findBestCell(index int, isBackup bool) (best wire.Cell
 	return best, bestCost
 }
 
-// getLoad weighs the other groups on cell and its server. For a backup, it does so after the failure of the group's primary.
-func (plan placementPlan) getLoad(index int, isBackup bool, cell wire.CellID) (load int) {
+// regionLoads counts the groups on each server, and on each of its cells.
+type regionLoads [deployment.MaxServersPerRegion]struct {
+	groupCount      uint8
+	cellGroupCounts [math.MaxUint8 + 1]uint8
+}
+
+// getLoad weighs the groups on cell and its server.
+func (loads *regionLoads) getLoad(cell wire.CellID) int {
+	return int(loads[cell.Server].groupCount) + sharedCellLoad*int(loads[cell.Server].cellGroupCounts[cell.Shard])
+}
+
+// countGroups adds all groups but the one at index to loads. For a backup, it does so after the failure of that group's primary.
+func (plan placementPlan) countGroups(loads *regionLoads, index int, isBackup bool) {
 	for otherIndex, other := range plan.Groups {
 		occupied := other.Primary
 		if isBackup && occupied.Server == plan.Groups[index].Primary.Server {
 			occupied = other.Backup
 		}
-		switch {
-		case otherIndex == index || occupied.Server != cell.Server:
-		case occupied == cell:
-			load += sharedCellLoad + 1
-		default:
-			load++
+		if otherIndex != index {
+			loads[occupied.Server].groupCount++
+			loads[occupied.Server].cellGroupCounts[occupied.Shard]++
 		}
 	}
-	return load
+}
+
+func (plan placementPlan) getLoad(index int, isBackup bool, cell wire.CellID) int {
+	var loads regionLoads
+	plan.countGroups(&loads, index, isBackup)
+	return loads.getLoad(cell)
 }

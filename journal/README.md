@@ -36,6 +36,8 @@ Each file of `decisions/` gives one problem, the options that were tried with th
 - [An independent check of the promises](decisions/independent-check.md)
 - [Key frames that the mesh cannot pass on in time](decisions/key-frames.md)
 - [New server keys wait for the meeting's end](decisions/key-replacement.md)
+- [What a page costs its laptop and its server](decisions/page-cost.md)
+- [Mixing the MP4's sound in parallel](decisions/parallel-mix.md)
 - [Agreeing on the layout](decisions/layout.md)
 - [A link that expires during its meeting](decisions/link-expiry.md)
 - [A link that opens while its server is down](decisions/link-worker.md)

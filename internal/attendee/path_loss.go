@@ -104,7 +104,7 @@ func (attendee *Attendee) measureServerPath(link *serverLink, counter uint32, pl
 func (attendee *Attendee) isComparingPaths() bool {
 	primary, backup := attendee.connection.primary, attendee.connection.backup
 	return primary.isEstablished() && primary.path.isLossy && backup.isEstablished() && backup.health == wire.Healthy &&
-		backup.cell.Server != primary.cell.Server && !attendee.isHeardOnLAN(primary) && !attendee.isConserving()
+		backup.cell.Server != primary.cell.Server && !attendee.isHeardOnLAN(primary) && !attendee.connection.allowance.isScarce()
 }
 
 func (attendee *Attendee) countBackupAnswer(link *serverLink, roundTrip time.Duration) {

@@ -8,12 +8,11 @@ import (
 	"example.com/meshrelay/internal/protocol/wire"
 )
 
-// A conserving attendee sends a server one packet in batchInterval, after a burst of batchBurst. TCP's
-// acknowledgments of them then take a third of its part of the floor.
-const batchInterval, batchBurst = 300 * time.Millisecond, 3
+// packetBurst is the time of the allowance that an attendee may spend on packets at once.
+const packetBurst = time.Second
 
-// serverSession is the peerlink.Session to a server. While the attendee is conserving it joins packets into batches,
-// because the server cannot refuse to acknowledge them.
+// serverSession is the peerlink.Session to a server. It joins packets that exceed the allowance into batches, because the server
+// cannot refuse to acknowledge them. A seed's packets do not wait, since its subtree depends on them.
 type serverSession struct {
 	*session.Session
 	attendee *Attendee
@@ -54,7 +53,8 @@ func (server *serverSession) sendDueBatch() {
 	if len(server.batch) == 0 {
 		return
 	}
-	if !server.attendee.isConserving() || server.limiter.ConsumeTokens(server.attendee.now, batchInterval, batchBurst*batchInterval) {
+	attendee := server.attendee
+	if server.limiter.ConsumeTokens(attendee.now, attendee.connection.allowance.getPacketInterval(), packetBurst) || attendee.mesh.IsSeed() {
 		server.sendBatch()
 	}
 }

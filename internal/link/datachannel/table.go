@@ -157,9 +157,9 @@ func (table *Table) HandleAssociationClosed(id AssociationID) {
 	}
 }
 
-// HandleTick repeats what is unanswered, and ends what has expired. With isConserving, no link gets a further association,
+// HandleTick repeats what is unanswered, and ends what has expired. With defersAssociations, no link gets a further association,
 // whose signals and STUN keepalives are egress. A link on a LAN does, since one association cannot carry all stripes.
-func (table *Table) HandleTick(isConserving bool) {
+func (table *Table) HandleTick(defersAssociations bool) {
 	table.superviseDiscovery()
 	table.tickets = slices.DeleteFunc(table.tickets, func(held *ticket) bool {
 		if table.now >= held.expiry {
@@ -168,13 +168,13 @@ func (table *Table) HandleTick(isConserving bool) {
 		return table.now >= held.expiry
 	})
 	for index := len(table.links) - 1; index >= 0; index = min(index, len(table.links)) - 1 {
-		table.links[index].superviseLink(isConserving)
+		table.links[index].superviseLink(defersAssociations)
 	}
 }
 
-func (link *Link) superviseLink(isConserving bool) {
+func (link *Link) superviseLink(defersAssociations bool) {
 	table, neededCount := link.table, 0
-	if link.isConsumer && link.isEstablished && (!isConserving || link.isOnLAN()) {
+	if link.isConsumer && link.isEstablished && (!defersAssociations || link.isOnLAN()) {
 		neededCount = link.getAssociationCount()
 	}
 	link.superviseReplacements()

@@ -285,10 +285,10 @@ func (table *Table) completeDial(now clock.Instant, attempt *dial) {
 	table.establishSession(now, attempt.session)
 }
 
-// transmitConfirmation proves the keys and the address to the responder, until it sends a packet.
+// transmitConfirmation proves the keys and the address to the responder, until it sends a packet. TCP loses no proof.
 func (table *Table) transmitConfirmation(now clock.Instant, attempt *dial) {
 	session := attempt.session
-	if session.window.end != 0 || attempt.transmissionCount == maxConfirmations {
+	if session.window.end != 0 || attempt.transmissionCount == maxConfirmations || attempt.transmissionCount > 0 && session.endpoint.IsStream {
 		table.removeDial(attempt)
 		return
 	}

@@ -47,7 +47,7 @@ var examples = [...]struct {
 	wire.UninformedServersType: {adaptParser(wire.ParseUninformedServers), wire.UninformedServers(1<<63 | 1)},
 	wire.HealthType:            {adaptParser(wire.ParseHealth), wire.CutOff},
 	wire.AssignmentType:        {adaptParser(wire.ParseAssignment), wire.DecodeAssignment([...]byte{1, 2, 3, 4, 5, 6})},
-	wire.StatusType:            {adaptParser(wire.ParseStatus), wire.Status{PingTime: 7, RegionTime: 6, ClockID: 5, HasSpareBudget: true, IsConserving: true, RedialSpread: time.Second, Standing: wire.MemberStanding, Layout: stripe.Layout{ThumbnailCount: 2, MainCount: 4}}},
+	wire.StatusType:            {adaptParser(wire.ParseStatus), wire.Status{PingTime: 7, RegionTime: 6, ClockID: 5, HasSpareBudget: true, Allowance: 90, FloorAllowance: 70, RedialSpread: time.Second, Standing: wire.MemberStanding, Layout: stripe.Layout{ThumbnailCount: 2, MainCount: 4}}},
 	wire.JoinType: {adaptParser(wire.ParseJoin), wire.Join{
 		ID: 9, Reachability: wire.Cone, LocalAddress: netip.MustParseAddrPort("192.0.2.1:4000"), PrefixBits: 24, IsReturning: true, Level: stripe.FullLevel,
 		Suppliers: [stripe.MaxCount]wire.PeerID{wire.ServerSupplier, 15: wire.GetPeerID(peerKey)},

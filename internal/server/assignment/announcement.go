@@ -9,6 +9,7 @@ import (
 
 	"example.com/meshrelay/internal/base/binenc"
 	"example.com/meshrelay/internal/protocol/deployment"
+	"example.com/meshrelay/internal/protocol/media/manifest"
 	"example.com/meshrelay/internal/protocol/wire"
 )
 
@@ -27,6 +28,8 @@ type Census struct {
 	// LossyPathCount of them set wire.Ping.PrefersBackup. MeasuredPathCount adds the others that the server feeds.
 	// An announcement carries neither.
 	LossyPathCount, MeasuredPathCount int
+	// Allowance is a cell's. A sum has none.
+	Allowance manifest.Allowance
 	// LargestSites is sorted from the largest.
 	LargestSites []SiteSize
 }

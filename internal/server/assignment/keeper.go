@@ -6,6 +6,7 @@ import (
 
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/protocol/deployment"
+	"example.com/meshrelay/internal/protocol/media/manifest"
 	"example.com/meshrelay/internal/protocol/settings"
 )
 
@@ -71,6 +72,16 @@ func (keeper *Keeper) GetTable() *Table { return keeper.servers[keeper.config.Se
 
 // SetCensus takes the census of this server's cell at shard.
 func (keeper *Keeper) SetCensus(shard int, census Census) { keeper.cellCensuses[shard] = census }
+
+// GetAllowance returns the lowest Census.Allowance of this server's cells that have attendees. After a pause it is 0 until they have reported.
+func (keeper *Keeper) GetAllowance(now clock.Instant) (lowest manifest.Allowance) {
+	for _, census := range keeper.cellCensuses {
+		if census.AttendeeCount > 0 && now.Sub(keeper.lastTick) <= silenceTimeout && (lowest == 0 || census.Allowance < lowest) {
+			lowest = census.Allowance
+		}
+	}
+	return lowest
+}
 
 // HandleAnnouncement takes a message of the sibling at index.
 func (keeper *Keeper) HandleAnnouncement(now clock.Instant, index int, message []byte) error {

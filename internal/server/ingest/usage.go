@@ -33,6 +33,7 @@ func (machine *Machine) updateEgress(now clock.Instant) {
 	machine.activity.renewFile(now)
 	if machine.builder != nil {
 		machine.builder.SetBatching(machine.config.Pool.IsAudioCostly(now))
+		machine.builder.SetAllowance(machine.assignments.GetAllowance(now))
 	}
 	wasLimited := machine.meetingBudget.IsLimited()
 	limit := machine.meetingBudget.UpdateLimit(now)

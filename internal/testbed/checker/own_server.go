@@ -142,7 +142,7 @@ func (shard *Shard) NoteMessageToServer(from, server Host, packet []byte) {
 		if messageType != wire.PingType {
 			continue
 		}
-		if ping, err := wire.ParsePing(body); err == nil && ping.IsToPrimary {
+		if ping, err := wire.ParsePing(body); err == nil && ping.IsToPrimary && !ping.IsOptional {
 			if attendee.primary.isInFallbackRegion != isFallback {
 				attendee.confirmServedFrames(attendee.primary.pingTime == 0)
 				attendee.primary = primaryHistory{isInFallbackRegion: isFallback, contactStart: plan.Never}

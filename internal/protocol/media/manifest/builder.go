@@ -17,7 +17,7 @@ const (
 	idleDelay = 2 * time.Second
 	// maxHeaderBytes and maxRunHeaderBytes are upper bounds of the encodings, without run data.
 	// A run has its stream, counter, postponement, channels, time and data length.
-	maxHeaderBytes    = 23
+	maxHeaderBytes    = 24
 	maxRunHeaderBytes = media.StreamIDBytes + 5 + 2 + 1 + 8 + 2
 )
 
@@ -49,6 +49,7 @@ type Builder struct {
 	lastEnd       clock.Instant
 	lastChunkTime clock.Instant
 	isIdle        bool
+	allowance     Allowance
 	// isBatched is what the last manifest announced, and shouldBatch what the next one will.
 	isBatched, shouldBatch bool
 }
@@ -82,6 +83,9 @@ func (builder *Builder) SetText(text []byte) { builder.text = text }
 // SetBatching selects BatchedInterval or ActiveInterval, from the manifest after the next.
 func (builder *Builder) SetBatching(shouldBatch bool) { builder.shouldBatch = shouldBatch }
 
+// SetAllowance sets Manifest.Allowance. After a pause of the server it is 0 until the next call.
+func (builder *Builder) SetAllowance(allowance Allowance) { builder.allowance = allowance }
+
 // GetNextDeadline returns when to call SealBatches. It may be in the past.
 func (builder *Builder) GetNextDeadline() clock.Instant {
 	lastEnd := builder.lastEnd
@@ -105,12 +109,16 @@ func (builder *Builder) SealBatches(now clock.Instant) []*Batch {
 	if len(queue) > 0 {
 		builder.lastChunkTime = now
 	}
+	if now.Sub(builder.lastEnd) > 2*IdleInterval {
+		builder.allowance = 0
+	}
 	builder.isIdle, builder.isBatched = now.Sub(builder.lastChunkTime) >= idleDelay, builder.shouldBatch
 	var batches []*Batch
 	for len(queue) > 0 || len(builder.text) > 0 || batches == nil {
 		end := max(truncateTime(now), builder.lastEnd.Add(TimeUnit))
 		batch := &Batch{Manifest: Manifest{
-			Signer: builder.signer, IsIdle: builder.isIdle, IsBatched: builder.isBatched, ClockID: builder.clockID, Start: builder.lastEnd, End: end,
+			Signer: builder.signer, IsIdle: builder.isIdle, IsBatched: builder.isBatched, Allowance: builder.allowance, ClockID: builder.clockID,
+			Start: builder.lastEnd, End: end,
 		}}
 		queue = builder.fillBatch(batch, queue)
 		unsigned := appendUnsigned(nil, &batch.Manifest)

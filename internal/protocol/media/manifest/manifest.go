@@ -74,6 +74,8 @@ type Manifest struct {
 	IsBatched bool
 	// IsExcerpt is true if the manifest omits channels and has no signature. Only a server's session authenticates it.
 	IsExcerpt bool
+	// Allowance is the lowest of the signer's cells, for the attendees of its own region.
+	Allowance Allowance
 	// ClockID is the clock.Region ID of all times.
 	ClockID    uint16
 	Start, End clock.Instant
@@ -129,7 +131,7 @@ func appendHeader(buffer []byte, manifest *Manifest, flags uint8) []byte {
 	if manifest.IsBatched {
 		flags |= batchedFlag
 	}
-	buffer = binary.BigEndian.AppendUint16(append(buffer, flags), manifest.ClockID)
+	buffer = binary.BigEndian.AppendUint16(append(buffer, flags, byte(manifest.Allowance)), manifest.ClockID)
 	buffer = binary.AppendVarint(buffer, int64(manifest.End)/int64(TimeUnit))
 	return binary.AppendUvarint(buffer, uint64(manifest.End.Sub(manifest.Start)/TimeUnit))
 }
@@ -163,7 +165,7 @@ func Parse(encoded []byte, manifest *Manifest) error {
 	}
 	reader := binenc.NewReader(encoded[:len(encoded)-signatureBytes])
 	flags := reader.ReadUint8()
-	manifest.Signer, manifest.ClockID = flags&^(idleFlag|batchedFlag|excerptFlag), reader.ReadUint16()
+	manifest.Signer, manifest.Allowance, manifest.ClockID = flags&^(idleFlag|batchedFlag|excerptFlag), Allowance(reader.ReadUint8()), reader.ReadUint16()
 	manifest.IsIdle, manifest.IsBatched = flags&idleFlag != 0, flags&batchedFlag != 0
 	manifest.End = clock.Instant(reader.ReadVarint()) * clock.Instant(TimeUnit)
 	manifest.Start = manifest.End.Add(-time.Duration(reader.ReadUvarint()) * TimeUnit)

@@ -3,6 +3,7 @@ package eventtext
 import (
 	"cmp"
 	"crypto/rand"
+	"fmt"
 	"net/http"
 	"strings"
 	"time"
@@ -12,10 +13,8 @@ import (
 	"example.com/meshrelay/internal/driver/native"
 	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/protocol/control"
+	"example.com/meshrelay/internal/protocol/media"
 )
-
-// maxCaptionOffset bounds the distance of a caption's start from the server's clock, which exposes a wrong clock or time zone.
-const maxCaptionOffset = time.Minute
 
 // captionLimit applies to each language. It admits the interim results of a speech service.
 var captionLimit = rateLimit{name: "captions", interval: 100 * time.Millisecond, burstCount: 30}
@@ -34,6 +33,12 @@ type CaptionRequest struct {
 	LastWordMs uint32 `json:"last_word_ms,omitempty"`
 	// Speaker is the subject of the speaker whose microphone the sender hears. They must have been on air since the caption's start.
 	Speaker string `json:"speaker,omitempty"`
+	// SpeakerID and SpeakerEpoch replace Speaker for a sender that receives the speaker's stream, which names no subject.
+	SpeakerID    media.SpeakerID `json:"speaker_id,omitempty"`
+	SpeakerEpoch media.Epoch     `json:"speaker_epoch,omitempty"`
+	// Source and AudioMs are those of board.Caption.
+	Source  string `json:"source,omitempty"`
+	AudioMs uint32 `json:"audio_ms,omitempty"`
 }
 
 // Receipt is the response to a submission that has an ID.
@@ -52,11 +57,37 @@ func (body *CaptionRequest) getStartTime(now time.Time) (int64, error) {
 	case body.AgeMs != 0:
 		return 0, httpapi.NewProblem(http.StatusBadRequest, "the caption has start_time and age_ms, expected at most one")
 	}
-	if offset := startTime.Sub(now); offset.Abs() > maxCaptionOffset {
+	if offset := startTime.Sub(now); offset.Abs() > board.MaxCaptionOffset {
 		return 0, httpapi.NewProblem(http.StatusBadRequest, "the caption starts %v from the server's time %s, expected at most %v",
-			offset.Round(time.Second), now.UTC().Format(time.RFC3339), maxCaptionOffset)
+			offset.Round(time.Second), now.UTC().Format(time.RFC3339), board.MaxCaptionOffset)
 	}
 	return startTime.UnixMilli(), nil
+}
+
+// findSubject returns the subject of the request's speaker, or "" if it names none.
+func (body *CaptionRequest) findSubject(snapshot *control.Snapshot) (string, error) {
+	if body.SpeakerID == 0 {
+		return auth.NormalizeSubject(body.Speaker), nil
+	}
+	if body.Speaker != "" {
+		return "", httpapi.NewProblem(http.StatusBadRequest, "the caption has speaker and speaker_id, expected at most one")
+	}
+	subject := snapshot.GetSpeakerAt(body.SpeakerID, body.SpeakerEpoch).Subject
+	if subject == "" {
+		return "", httpapi.NewProblem(http.StatusConflict, "speaker_id is %d, expected that of a speaker who has connected", body.SpeakerID)
+	}
+	return subject, nil
+}
+
+// isSpokenOnAir reports whether the speaker of caption is on air, or went off air after the end of its audio and is not removed.
+func isSpokenOnAir(caption *board.Caption, snapshot *control.Snapshot) bool {
+	if speaker := snapshot.GetPerson(caption.Speaker); speaker.IsOnStage && !speaker.IsMuted {
+		return true
+	}
+	wasRestrictedUntil := func(endTime int64) bool {
+		return snapshot.WasRestricted(caption.Speaker, time.UnixMilli(caption.StartTime), time.UnixMilli(endTime))
+	}
+	return caption.StartTime != 0 && !snapshot.IsRemoved(caption.Speaker) && wasRestrictedUntil(caption.PostTime) && !wasRestrictedUntil(caption.GetSpeechEndTime())
 }
 
 func (service *Service) postCaption(current call) (any, error) {
@@ -71,14 +102,21 @@ func (service *Service) postCaption(current call) (any, error) {
 	if phase := current.control.Phase; phase != control.Live {
 		return nil, httpapi.NewProblem(http.StatusConflict, "captions are accepted only while the meeting is live, and its phase is %q", phase)
 	}
-	subject, isRemoval := auth.NormalizeSubject(body.Speaker), body.ID != "" && body.Text == ""
-	if speaker := current.control.GetPerson(subject); body.Speaker != "" && !isRemoval && (!speaker.IsOnStage || speaker.IsMuted) {
-		return nil, httpapi.NewProblem(http.StatusConflict, "speaker %.255q is backstage or muted, expected one who is on air", body.Speaker)
+	subject, err := body.findSubject(current.control)
+	if err != nil {
+		return nil, err
 	}
-	now := time.Now()
+	now, isRemoval := time.Now(), body.ID != "" && body.Text == ""
 	startTime, err := body.getStartTime(now)
 	if err != nil {
 		return nil, err
+	}
+	caption := board.Caption{
+		Language: body.Language, ID: cmp.Or(body.ID, rand.Text()), Text: body.Text, Source: body.Source, Speaker: subject, SpeakerID: body.SpeakerID,
+		StartTime: startTime, DurationMs: body.DurationMs, LastWordMs: int64(body.LastWordMs), AudioMs: int64(body.AudioMs), PostTime: now.UnixMilli(),
+	}
+	if (body.Speaker != "" || body.SpeakerID != 0) && !isRemoval && !isSpokenOnAir(&caption, current.control) {
+		return nil, httpapi.NewProblem(http.StatusConflict, "speaker %.255q is backstage or muted, expected one who is on air", cmp.Or(body.Speaker, fmt.Sprint(body.SpeakerID)))
 	}
 	if body.ID == "" && strings.TrimSpace(body.Text) == "" {
 		return nil, httpapi.NewProblem(http.StatusBadRequest, "the caption has 0 characters, expected 1 to %d, or the id of one to remove", board.MaxCaptionCharacterCount)
@@ -96,10 +134,6 @@ func (service *Service) postCaption(current call) (any, error) {
 		if queuedDuration = service.config.GetQueuedDuration(age); current.queuedDuration > 0 {
 			queuedDuration = max(queuedDuration, current.queuedDuration+age)
 		}
-	}
-	caption := board.Caption{
-		Language: body.Language, ID: cmp.Or(body.ID, rand.Text()), Text: body.Text,
-		StartTime: startTime, DurationMs: body.DurationMs, LastWordMs: int64(body.LastWordMs), PostTime: now.UnixMilli(), Speaker: subject,
 	}
 	if body.Revision != nil {
 		caption.Revision, caption.HasRevision = *body.Revision, true

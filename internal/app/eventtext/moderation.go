@@ -36,6 +36,7 @@ type Overview struct {
 	Questions      []board.QuestionStatus      `json:"questions"`
 	Polls          []board.PollStatus          `json:"polls"`
 	Guests         []Guest                     `json:"guests"`
+	CaptionSources []board.SourceStatus        `json:"caption_sources,omitempty"`
 }
 
 // SettingsRequest is the body of POST /api/console/audience.
@@ -68,6 +69,7 @@ func (service *Service) getOverview(current call) (any, error) {
 	overview := Overview{QuestionCounts: map[board.QuestionState]int{}}
 	err := service.useBoard(func(state *board.Board) error {
 		overview.AcceptsQuestions, overview.Polls, overview.Guests = state.AcceptsQuestions(), state.ListPolls(), listGuests(state)
+		overview.CaptionSources = state.ListSources(time.Now().UnixMilli())
 		overview.Questions = state.ListQuestions(maxListedCount, func(question board.QuestionStatus) bool {
 			overview.QuestionCounts[question.State]++
 			return (selectedState == "" || question.State == selectedState) &&

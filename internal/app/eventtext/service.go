@@ -95,6 +95,7 @@ type endpoint func(current call) (any, error)
 func (service *Service) Mount(mux *http.ServeMux) {
 	mux.Handle("OPTIONS /api/captions", httpapi.NoContentHandler)
 	mux.Handle("POST /api/captions", service.newHandler(service.postCaption, auth.Captioner, auth.Producer))
+	mux.Handle("POST /api/captions/sources", service.newHandler(service.postSourceReport, auth.Captioner, auth.Producer))
 	mux.Handle("OPTIONS /api/audience/", httpapi.NoContentHandler)
 	for pattern, handle := range map[string]endpoint{
 		"POST /api/audience/questions": service.admitAttendee(questionLimit, service.postQuestion),

@@ -79,6 +79,8 @@ type Summary struct {
 	Files           []MediaFile `json:"files"`
 	// TextFiles names the files of the captions, questions and polls.
 	TextFiles []string `json:"text_files,omitempty"`
+	// AutomaticLanguages has the languages whose file has an automatic caption.
+	AutomaticLanguages []string `json:"automatic_languages,omitempty"`
 	// Withheld is not in the files, unless SelectionOptions.IncludesWithheld.
 	Withheld []WithheldMedia `json:"withheld"`
 }
@@ -132,7 +134,7 @@ func (job *exportJob) writeFiles(recording *archive.Archive) (Summary, error) {
 	if err != nil {
 		return Summary{}, err
 	}
-	textFiles, err := job.writeTextFiles(recording)
+	textFiles, automaticLanguages, err := job.writeTextFiles(recording)
 	if err != nil {
 		return Summary{}, err
 	}
@@ -140,7 +142,7 @@ func (job *exportJob) writeFiles(recording *archive.Archive) (Summary, error) {
 	summary := Summary{
 		Report: selection.Report, IsComplete: selection.Status == archive.Complete,
 		StartTime: selection.StartTime, DurationSeconds: selection.Duration.Seconds(),
-		Files: []MediaFile{}, TextFiles: textFiles, Withheld: selection.Withheld, Title: job.options.Title, Chapters: selection.Chapters,
+		Files: []MediaFile{}, TextFiles: textFiles, AutomaticLanguages: automaticLanguages, Withheld: selection.Withheld, Title: job.options.Title, Chapters: selection.Chapters,
 	}
 	var voices []*MediaFile
 	for _, result := range results {

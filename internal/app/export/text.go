@@ -19,15 +19,16 @@ import (
 // cueEscaper also makes "-->" text, which would end a cue.
 var cueEscaper = strings.NewReplacer("&", "&amp;", "<", "&lt;", ">", "&gt;")
 
-// writeTextFiles writes the captions of each language, the questions and the polls, and returns the names of the files.
-func (job *exportJob) writeTextFiles(recording *archive.Archive) ([]string, error) {
+// writeTextFiles writes the captions of each language, the questions and the polls, and returns the names of the files and Summary.AutomaticLanguages.
+func (job *exportJob) writeTextFiles(recording *archive.Archive) (names, automaticLanguages []string, err error) {
 	state, files := board.New(), map[string][]byte{}
 	recording.ReadTextRecords(job.ctx, &job.selection.Verdict, state.ApplyRecord)
 	var entries []control.Entry
 	for _, stored := range recording.ReadControlLogs(job.ctx) {
 		entries = append(entries, stored.Entries...)
 	}
-	state.JudgeCaptions(control.NewLog(entries...).GetSnapshot("", false, nil).WasRestricted)
+	snapshot := control.NewLog(entries...).GetSnapshot("", false, nil)
+	state.JudgeCaptions(snapshot.WasRestricted)
 	for _, language := range state.ListLanguages() {
 		captions, convertSpan := state.ListCaptions(language), job.selection.timeline.ConvertSpan
 		if job.selection.StartTime.IsZero() { // No frame was on air, so the first caption starts the timeline.
@@ -36,8 +37,11 @@ func (job *exportJob) writeTextFiles(recording *archive.Archive) ([]string, erro
 				return start.Sub(origin), end.Sub(origin)
 			}
 		}
-		if data := formatWebVTT(captions, convertSpan); data != nil {
+		if data := formatWebVTT(captions, snapshot, convertSpan); data != nil {
 			files["captions."+language+".vtt"] = data
+			if hasAutomaticCaption(captions) {
+				automaticLanguages = append(automaticLanguages, language)
+			}
 		}
 	}
 	for name, rows := range map[string][][]string{"questions.csv": listQuestionRows(state), "polls.csv": listPollRows(state)} {
@@ -47,28 +51,48 @@ func (job *exportJob) writeTextFiles(recording *archive.Archive) ([]string, erro
 			files[name] = buffer.Bytes()
 		}
 	}
-	names := slices.Sorted(maps.Keys(files))
+	names = slices.Sorted(maps.Keys(files))
 	for _, name := range names {
 		if err := job.writeWholeFile(name, files[name]); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
-	return names, nil
+	return names, automaticLanguages, nil
 }
 
 // formatWebVTT returns the captions whose span convertSpan does not make empty, or nil without any. See history.Timeline.ConvertSpan.
-func formatWebVTT(captions []*board.Caption, convertSpan func(start, end time.Time) (time.Duration, time.Duration)) []byte {
+func formatWebVTT(captions []*board.Caption, snapshot *control.Snapshot, convertSpan func(start, end time.Time) (time.Duration, time.Duration)) []byte {
 	var cues bytes.Buffer
 	for index, endTime := range board.ListEndTimes(captions) {
 		caption := captions[index]
 		if start, end := convertSpan(time.UnixMilli(caption.StartTime), time.UnixMilli(endTime)); end > start {
-			fmt.Fprintf(&cues, "\n%s --> %s\n%s\n", formatCueTime(start), formatCueTime(end), cueEscaper.Replace(caption.Text))
+			fmt.Fprintf(&cues, "\n%s --> %s\n%s%s\n", formatCueTime(start), formatCueTime(end), formatVoiceTag(caption, snapshot), cueEscaper.Replace(caption.Text))
 		}
 	}
 	if cues.Len() == 0 {
 		return nil
 	}
-	return append([]byte("WEBVTT\n"), cues.Bytes()...)
+	header := "WEBVTT\n"
+	if hasAutomaticCaption(captions) {
+		header = "WEBVTT - automatic captions, which can have errors\n"
+	}
+	return append([]byte(header), cues.Bytes()...)
+}
+
+func hasAutomaticCaption(captions []*board.Caption) bool {
+	return slices.ContainsFunc(captions, func(caption *board.Caption) bool { return caption.Source != "" })
+}
+
+// formatVoiceTag returns the start of a WebVTT voice span, which needs no end tag in a cue with one voice, or "" without a speaker's name.
+func formatVoiceTag(caption *board.Caption, snapshot *control.Snapshot) string {
+	if caption.SpeakerID == 0 {
+		return ""
+	}
+	name := strings.Join(strings.Fields(snapshot.GetPerson(caption.Speaker).Name), " ")
+	if name == "" {
+		return ""
+	}
+	return "<v " + cueEscaper.Replace(name) + ">"
 }
 
 func formatCueTime(offset time.Duration) string {

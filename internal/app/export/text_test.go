@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/app/eventtext/board"
+	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
@@ -18,7 +19,7 @@ func TestWebVTTKeepsTextAsTextAndEndsACueWhenPagesDo(t *testing.T) {
 		{StartTime: 5500, DurationMs: 6000, Text: "fourth"},
 		{StartTime: 3_662_001, DurationMs: 10, Text: "last"},
 	}
-	actual := formatWebVTT(captions, func(start, end time.Time) (time.Duration, time.Duration) {
+	actual := formatWebVTT(captions, &control.Snapshot{}, func(start, end time.Time) (time.Duration, time.Duration) {
 		return max(start.Sub(time.Unix(1, 0)), 0), max(end.Sub(time.Unix(1, 0)), 0)
 	})
 	const expected = "WEBVTT\n\n00:00:00.500 --> 00:00:04.000\n&lt;b&gt;R&amp;D&lt;/b&gt; --&gt; 残り\n\n" +

@@ -28,7 +28,8 @@ const (
 
 // manifest describes the files of a replay. Its digest is control.ReplayState.Digest.
 type manifest struct {
-	Chapters []export.Chapter `json:"chapters"`
+	Chapters           []export.Chapter `json:"chapters"`
+	AutomaticLanguages []string         `json:"automatic_languages,omitempty"`
 	// Problems are those of the export.
 	Problems []string `json:"problems"`
 	// Digests has the SHA-256 of each other file, by name.

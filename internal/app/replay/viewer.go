@@ -54,8 +54,9 @@ type Playback struct {
 
 // CaptionTrack is a WebVTT file.
 type CaptionTrack struct {
-	Language string `json:"language"`
-	Path     string `json:"path"`
+	Language    string `json:"language"`
+	Path        string `json:"path"`
+	IsAutomatic bool   `json:"is_automatic,omitempty"`
 }
 
 // Mount adds the endpoints of viewers and of other servers. They run behind the process's other goroutines.
@@ -137,7 +138,7 @@ func (library *Library) servePlayback(writer http.ResponseWriter, request *http.
 	playback := Playback{Digest: meeting.Replay.Digest, VideoPath: getPath(export.MixedFileName), Chapters: stored.Chapters, Captions: []CaptionTrack{}}
 	for _, name := range slices.Sorted(maps.Keys(stored.Digests)) {
 		if language, isCaption := getCaptionLanguage(name); isCaption {
-			playback.Captions = append(playback.Captions, CaptionTrack{Language: language, Path: getPath(name)})
+			playback.Captions = append(playback.Captions, CaptionTrack{Language: language, Path: getPath(name), IsAutomatic: slices.Contains(stored.AutomaticLanguages, language)})
 		}
 	}
 	httpapi.WriteJSON(writer, playback)

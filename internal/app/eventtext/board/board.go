@@ -24,6 +24,7 @@ const (
 	totalKind      byte = 't'
 	guestTokenKind byte = 'g'
 	voterLinkKind  byte = 'l'
+	sourceKind     byte = 'a'
 )
 
 // Board is not safe for concurrent use.
@@ -32,6 +33,7 @@ type Board struct {
 	Servers []string
 
 	captions   captionSet
+	sources    map[string]*sourceRecord
 	settings   settingsRecord
 	questions  map[ID]*questionRecord
 	decisions  map[ID]*decisionSet
@@ -54,7 +56,7 @@ type Board struct {
 // New returns the state without records.
 func New() *Board {
 	return &Board{
-		captions: captionSet{byLanguage: map[string]map[string]*cue{}, recent: map[*cue]bool{}}, questions: map[ID]*questionRecord{}, decisions: map[ID]*decisionSet{},
+		captions: newCaptionSet(), sources: map[string]*sourceRecord{}, questions: map[ID]*questionRecord{}, decisions: map[ID]*decisionSet{},
 		polls: map[ID]*pollRecord{}, pollStates: map[ID]PollState{}, openedPolls: map[ID]bool{}, totals: map[totalRecord]bool{},
 		voteKeys: map[ID][]voteKey{}, tallies: map[ID]*tally{}, voterLinks: map[voterLink]bool{}, invitations: map[ID]Invitation{},
 		guestExpiryTimes: map[ID]int64{},
@@ -67,6 +69,7 @@ func (board *Board) ApplyRecord(payload []byte) {
 		board.applyVote(vote)
 	}
 	applyIfKind(captionKind, payload, board.captions.addCaption)
+	applyIfKind(sourceKind, payload, board.applySourceReport)
 	applyIfKind(settingsKind, payload, board.applySettings)
 	applyIfKind(questionKind, payload, board.applyQuestion)
 	applyIfKind(decisionKind, payload, board.applyDecision)
@@ -83,9 +86,9 @@ func IsAudienceRecord(payload []byte) bool {
 	return len(payload) > 0 && (payload[0] == questionKind || payload[0] == voteKind)
 }
 
-// RequiresRunningMeeting is true for a question, a vote or a caption, which no server accepts after the meeting's end.
+// RequiresRunningMeeting is true for a question, a vote, a caption or its source's report, which no server accepts after the meeting's end.
 func RequiresRunningMeeting(payload []byte) bool {
-	return IsAudienceRecord(payload) || len(payload) > 0 && payload[0] == captionKind
+	return IsAudienceRecord(payload) || len(payload) > 0 && (payload[0] == captionKind || payload[0] == sourceKind)
 }
 
 func applyIfKind[T any](kind byte, payload []byte, apply func(value *T)) {

@@ -9,6 +9,8 @@ import (
 	"unicode/utf8"
 
 	"golang.org/x/text/language"
+
+	"example.com/meshrelay/internal/protocol/media"
 )
 
 const (
@@ -46,6 +48,21 @@ type Caption struct {
 	LastWordMs int64 `json:"last_word_ms,omitempty"`
 	// Speaker is the subject whose words these are, or empty.
 	Speaker string `json:"speaker,omitempty"`
+	// SpeakerID, unless it is 0, makes pages and the export name the speaker.
+	SpeakerID media.SpeakerID `json:"speaker_id,omitempty"`
+	// Source is the SourceReport.ID of an automatic caption, and empty for a manual one.
+	Source string `json:"source,omitempty"`
+	// AudioMs is the time from StartTime to the end of the audio that Text stems from, or 0 if that is unknown. Unlike LastWordMs, it is no estimate.
+	AudioMs int64 `json:"audio_ms,omitempty"`
+}
+
+// GetSpeechEndTime returns the latest time at which Text can have been spoken. With AudioMs, a mute while the recognizer
+// works does not withhold the words from before.
+func (caption *Caption) GetSpeechEndTime() int64 {
+	if endTime := caption.StartTime + caption.AudioMs; caption.AudioMs > 0 && endTime < caption.PostTime {
+		return endTime
+	}
+	return max(caption.StartTime, caption.PostTime)
 }
 
 func (caption *Caption) isNumbered() bool { return caption.Revision > 0 || caption.HasRevision }
@@ -59,8 +76,8 @@ func compareStartTimes(left, right *Caption) int {
 	return cmp.Or(cmp.Compare(left.StartTime, right.StartTime), cmp.Compare(left.ID, right.ID), cmp.Compare(left.Language, right.Language))
 }
 
-// parseLanguage returns the canonical form of a BCP 47 tag.
-func parseLanguage(name string) (string, error) {
+// ParseLanguage returns the canonical form of a BCP 47 tag.
+func ParseLanguage(name string) (string, error) {
 	tag, err := language.Parse(name)
 	if err != nil || tag.IsRoot() || len(name) > maxLanguageBytes {
 		return "", fmt.Errorf("language is %.40q, expected a BCP 47 tag such as en or pt-BR", name)
@@ -71,11 +88,17 @@ func parseLanguage(name string) (string, error) {
 // PrepareCaption validates and normalizes caption, and returns its record. A StartTime of 0 means that of the caption that it
 // replaces, or else PostTime. A DurationMs of 0 means the time to read Text.
 func (board *Board) PrepareCaption(caption *Caption) (record []byte, err error) {
-	if caption.Language, err = parseLanguage(caption.Language); err != nil {
+	if caption.Language, err = ParseLanguage(caption.Language); err != nil {
 		return nil, err
 	}
 	if caption.ID, err = cleanText("id", caption.ID, 1, maxCaptionIDCharacterCount); err != nil {
 		return nil, err
+	}
+	if caption.Source, err = cleanText("source", caption.Source, 0, maxCaptionIDCharacterCount); err != nil {
+		return nil, err
+	}
+	if caption.Source != "" && caption.LastWordMs > MaxCaptionOffset.Milliseconds() {
+		return nil, fmt.Errorf("last_word_ms is %d, expected at most %d with a source", caption.LastWordMs, MaxCaptionOffset.Milliseconds())
 	}
 	captions := board.captions.byLanguage[caption.Language]
 	if captions == nil && len(board.captions.byLanguage) >= MaxLanguageCount {
@@ -93,6 +116,9 @@ func (board *Board) PrepareCaption(caption *Caption) (record []byte, err error) 
 	}
 	readingDuration := minReadingDuration + time.Duration(utf8.RuneCountInString(caption.Text))*characterDuration
 	caption.StartTime, caption.DurationMs = cmp.Or(caption.StartTime, caption.PostTime), cmp.Or(caption.DurationMs, readingDuration.Milliseconds())
+	if captions[caption.ID] == nil && caption.Text != "" && board.captions.isSuperseded(caption, minExtension.Milliseconds()) {
+		return nil, fmt.Errorf("%w: a captioner or another source has captioned this speech in %s", ErrConflict, caption.Language)
+	}
 	return encodeRecord(captionKind, caption), nil
 }
 
@@ -101,16 +127,19 @@ func (board *Board) ListLanguages() []string {
 	return slices.Sorted(maps.Keys(board.captions.byLanguage))
 }
 
-// ListCaptions returns the captions in languageTag that have text, by StartTime. One that grew slowly under its ID is listed in stages.
+// ListCaptions returns the captions in languageTag that have text and are not superseded, by StartTime. One that grew slowly under its
+// ID is listed in stages.
 func (board *Board) ListCaptions(languageTag string) (captions []*Caption) {
 	for _, next := range board.captions.byLanguage[languageTag] {
-		captions = append(captions, next.listStages()...)
+		if current := next.getCurrentPost(); current != nil && !board.captions.isSuperseded(current, 0) {
+			captions = append(captions, next.listStages()...)
+		}
 	}
 	slices.SortFunc(captions, compareStartTimes)
 	return captions
 }
 
-// JudgeCaptions withholds each post, also a later one, whose speaker or meeting was off air at some time from its start to its arrival.
+// JudgeCaptions withholds each post, also a later one, whose speaker or meeting was off air at some time from its start to its GetSpeechEndTime.
 // wasRestricted is control.Snapshot.WasRestricted.
 func (board *Board) JudgeCaptions(wasRestricted func(subject string, start, end time.Time) bool) {
 	board.captions.setRestrictions(wasRestricted)

@@ -97,7 +97,8 @@ func (posts *cue) listStages() (stages []*Caption) {
 	}
 	for index, next := range prefixes[1:] {
 		stage, elapsedMs := *prefixes[index], getWordTime(next)-getWordTime(first)
-		if elapsedMs <= maxStageDuration.Milliseconds() || next.Text == stage.Text {
+		// An automatic caption ends at each pause, so it is short, and stages would only repeat words in the transcript.
+		if elapsedMs <= maxStageDuration.Milliseconds() || next.Text == stage.Text || current.Source != "" {
 			continue
 		}
 		nextStartTime := startTime + elapsedMs
@@ -114,18 +115,25 @@ func (posts *cue) listStages() (stages []*Caption) {
 type captionSet struct {
 	byLanguage map[string]map[string]*cue
 	// recent has the cues that got a post since the last listCurrentCaptions, or had not expired then.
-	recent map[*cue]bool
+	recent     map[*cue]bool
+	byPostTime map[cueBucket][]*cue
+	// automaticLanguages has those that have had an automatic caption.
+	automaticLanguages map[string]bool
 	// wasRestricted is the argument of Board.JudgeCaptions, or nil.
 	wasRestricted func(subject string, start, end time.Time) bool
 }
 
+func newCaptionSet() captionSet {
+	return captionSet{byLanguage: map[string]map[string]*cue{}, recent: map[*cue]bool{}, byPostTime: map[cueBucket][]*cue{}, automaticLanguages: map[string]bool{}}
+}
+
 func (set *captionSet) isAllowed(post *Caption) bool {
 	return post.Text == "" || set.wasRestricted == nil ||
-		!set.wasRestricted(post.Speaker, time.UnixMilli(post.StartTime), time.UnixMilli(max(post.StartTime, post.PostTime)))
+		!set.wasRestricted(post.Speaker, time.UnixMilli(post.StartTime), time.UnixMilli(post.GetSpeechEndTime()))
 }
 
 func (set *captionSet) addCaption(added *Caption) {
-	if _, err := parseLanguage(added.Language); err != nil {
+	if _, err := ParseLanguage(added.Language); err != nil {
 		return // The language becomes a file name.
 	}
 	if set.byLanguage[added.Language] == nil {
@@ -133,6 +141,10 @@ func (set *captionSet) addCaption(added *Caption) {
 	}
 	posts := cmp.Or(set.byLanguage[added.Language][added.ID], &cue{startTime: added.StartTime, postIndexes: map[postContent]int{}})
 	set.byLanguage[added.Language][added.ID], set.recent[posts] = posts, true
+	set.indexCue(posts, added)
+	if added.Source != "" {
+		set.automaticLanguages[added.Language] = true
+	}
 	posts.startTime, posts.expiryTime = min(posts.startTime, added.StartTime), max(posts.expiryTime, added.getExpiryTime())
 	if added.isNumbered() {
 		// Of the copies of a retried post, the earliest has waited least, and so has the true time.
@@ -175,7 +187,7 @@ func (set *captionSet) listCurrentCaptions(now int64) []*Caption {
 		switch current := posts.getCurrentPost(); {
 		case posts.expiryTime <= now:
 			delete(set.recent, posts)
-		case current != nil && current.Text != "" && current.StartTime <= now && now < current.getExpiryTime():
+		case current != nil && current.Text != "" && current.StartTime <= now && now < current.getExpiryTime() && !set.isSuperseded(current, 0):
 			unexpired = append(unexpired, current)
 		case posts.startTime <= now:
 			removals = append(removals, &Caption{Language: posts.posts[0].Language, ID: posts.posts[0].ID, StartTime: posts.startTime})

@@ -1,5 +1,6 @@
 // Draws the attendee page and handles its controls.
 
+import { captionSpeakerNames } from "./captions.js";
 import { bindButton, getElement, setPill, setText, setVisible } from "./dom.js";
 import { tabStorage } from "./storage.js";
 import { getSpeakerName } from "./tile.js";
@@ -188,6 +189,7 @@ export class AttendeeView {
     for (const [id, name] of Object.entries(source.meeting?.speaker_names ?? {})) {
       this.#stageNames.set(Number(id), { name, time: now });
       this.#unnamedTimes.delete(Number(id));
+      captionSpeakerNames.set(Number(id), name);
     }
     const { pictures: received, talkingIDs } = isLive ? source.player.getSources() : { pictures: [], talkingIDs: [] };
     // Later media shows that the name is missing only because the meeting's state is full or out of date.

@@ -21,19 +21,28 @@ export function getLanguageName(tag) {
   }
 }
 
+/** @type {Map<number, string>} By speaker ID. A caption can outlast its speaker's time on stage. */
+export const captionSpeakerNames = new Map();
+
 export function showCaptions() {
   const select = getElement("caption-language", HTMLSelectElement);
   const container = getElement("captions", HTMLElement);
   liveText.addEventListener("change", () => {
     const languages = /** @type {string[]} */ (liveText.getValue("languages") ?? []);
-    if (languages.join() === [...select.options].slice(1).map(({ value }) => value).join()) return;
-    const chosen = originStorage.getItem(languageKey);
-    select.replaceChildren(new Option("Captions: off", ""), ...languages.map((tag) => new Option(`Captions: ${getLanguageName(tag)}`, tag, false, tag === chosen)));
-    select.hidden = false;
+    if (languages.join() !== [...select.options].slice(1).map(({ value }) => value).join()) {
+      const chosen = originStorage.getItem(languageKey);
+      select.replaceChildren(new Option("Captions: off", ""), ...languages.map((tag) => new Option("", tag, false, tag === chosen)));
+      select.hidden = false;
+    }
+    const automaticLanguages = /** @type {string[]} */ (liveText.getValue("automatic_languages") ?? []);
+    languages.forEach((tag, index) => setContent(select.options[index + 1], { text: `Captions: ${getLanguageName(tag)}${automaticLanguages.includes(tag) ? " (automatic)" : ""}` }));
   });
   select.addEventListener("change", () => originStorage.setItem(languageKey, select.value));
   setInterval(() => {
-    const captions = liveText.listDueCaptions(select.value).slice(-shownCaptionCount);
+    const captions = liveText.listDueCaptions(select.value).slice(-shownCaptionCount).map(({ key, text, speaker = 0 }, index, shown) => {
+      const name = speaker === shown[index - 1]?.speaker ? undefined : captionSpeakerNames.get(speaker);
+      return { key, text: name ? `${name}: ${text}` : text };
+    });
     const createLine = () => Object.assign(createElement("p", "", createElement("span", "")), { dir: "auto", lang: select.value });
     syncChildren(container, captions, ({ key }) => key, createLine, (line, { text }) => setContent(line.children[0], { text }));
   }, renderIntervalMs);

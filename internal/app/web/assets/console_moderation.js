@@ -2,6 +2,7 @@
 
 import { retry } from "./api.js";
 import { callServer, pollServer, runCommand } from "./console_api.js";
+import { renderCaptionSources } from "./console_captions.js";
 import { askConfirmation } from "./console_control.js";
 import { createElement, getElement, setText, setVisible } from "./dom.js";
 import { Outbox } from "./outbox.js";
@@ -36,6 +37,7 @@ const pollCommands = {
  * @typedef {{id: string, text: string, name?: string, state: keyof typeof questionStateNames, vote_count: number, revision: number}} Question
  * @typedef {object} Overview An `eventtext.Overview`.
  * @property {boolean} accepts_questions
+ * @property {import("./console_captions.js").CaptionSource[]} [caption_sources]
  * @property {Record<string, number>} question_counts
  * @property {Question[]} questions
  * @property {{id: string, text: string, options: string[], counts: number[], state: keyof typeof pollStateNames, pending_servers?: string[]}[]} polls
@@ -151,7 +153,8 @@ export class ModerationPanel {
   }
 
   /** @param {Overview} overview */
-  #renderOverview({ accepts_questions: acceptsQuestions, question_counts: counts, questions, polls, guests }) {
+  #renderOverview({ accepts_questions: acceptsQuestions, question_counts: counts, questions, polls, guests, caption_sources: captionSources = [] }) {
+    renderCaptionSources(captionSources, this.speakers);
     const onClick = () => this.#sendCommand({ method: "POST", path: "audience", body: { accepts_questions: !acceptsQuestions } });
     setContent(getElement("toggle-questions", HTMLElement), { text: acceptsQuestions ? "Stop taking questions" : "Take questions", onClick });
     Object.entries(questionStateNames).forEach(([state, name], index) => setContent(this.#stateSelect.options[index], { text: `${name} (${counts[state] ?? 0})` }));

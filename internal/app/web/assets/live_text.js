@@ -8,7 +8,7 @@ const maxCaptionCount = 256;
 /**
  * @typedef {{key: string, value: unknown, dueTime: number}} TextItem dueTime is the getPageTime at which its media plays.
  * @typedef {{key: string, value: unknown, delay_ms: number}} TextUpdate An item in an event stream.
- * @typedef {{language: string, text: string, duration_ms: number}} Caption
+ * @typedef {{language: string, text: string, duration_ms: number, speaker?: number}} Caption
  * @typedef {{text: string, name?: string, options?: string[]}} Content The value of a question's or poll's ID.
  * @typedef {{id: string, state: "open" | "closed" | "shared", counts?: number[], is_provisional?: boolean}} PollEntry
  * @typedef {object} Index The value of "index".

@@ -10,7 +10,7 @@ const viewingStateKey = "replay_state";
  * @property {string} digest
  * @property {string} video_path
  * @property {{start_seconds: number, title: string}[]} chapters
- * @property {{language: string, path: string}[]} captions
+ * @property {{language: string, path: string, is_automatic?: boolean}[]} captions
  */
 
 /**
@@ -64,10 +64,11 @@ export class ReplayPlayer {
     const beforeReload = this.#digest ? undefined : JSON.parse(tabStorage.getItem(viewingStateKey) ?? "{}");
     if (beforeReload?.digest === digest) [this.#resumeState, shownLanguage] = [beforeReload.resumeState, beforeReload.language];
     this.#digest = digest;
-    this.video.replaceChildren(...captions.map(({ language, path }) => {
-      return Object.assign(createElement("track", ""), { kind: "captions", srclang: language, label: getLanguageName(language), src: serverURL + path });
+    const labels = captions.map(({ language, is_automatic: isAutomatic }) => getLanguageName(language) + (isAutomatic ? " (automatic)" : ""));
+    this.video.replaceChildren(...captions.map(({ language, path }, index) => {
+      return Object.assign(createElement("track", ""), { kind: "captions", srclang: language, label: labels[index], src: serverURL + path });
     }));
-    this.#select.replaceChildren(new Option("Captions: off", ""), ...captions.map(({ language }) => new Option(`Captions: ${getLanguageName(language)}`, language)));
+    this.#select.replaceChildren(new Option("Captions: off", ""), ...captions.map(({ language }, index) => new Option(`Captions: ${labels[index]}`, language)));
     this.#showCaptions(shownLanguage);
     this.video.src = serverURL + videoPath;
     if (JSON.stringify(chapters) !== JSON.stringify(this.#chapters)) this.#renderChapters(chapters);

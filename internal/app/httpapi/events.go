@@ -17,6 +17,8 @@ const (
 	keepAliveInterval = 4 * time.Second
 	// acknowledgmentTimeout ends the stream of a device that has left its network. Its page has given up by then.
 	acknowledgmentTimeout = 12 * time.Second
+	// minSignalInterval bounds the rate of the events that a signal causes.
+	minSignalInterval = 100 * time.Millisecond
 	// maxIgnoredBodyBytes bounds the body of a request for a stream, which needs none.
 	maxIgnoredBodyBytes = 4 << 10
 	// EventProbePath is where a server mounts EventProbeHandler.
@@ -29,6 +31,11 @@ const (
 // at interval finds it changed. It returns when the client leaves. If getState fails before the first
 // event, that error is returned; later it ends the stream, and the client's next request receives it.
 func StreamState(writer http.ResponseWriter, request *http.Request, interval time.Duration, getState func() (any, error)) error {
+	return StreamSignaledState(writer, request, interval, func() <-chan struct{} { return nil }, getState)
+}
+
+// StreamSignaledState is StreamState that also polls once the channel that getSignal returned after the previous poll is closed.
+func StreamSignaledState(writer http.ResponseWriter, request *http.Request, interval time.Duration, getSignal func() <-chan struct{}, getState func() (any, error)) error {
 	// net/http reads the rest of a body before it responds, and would do that without a deadline.
 	if _, err := io.Copy(io.Discard, http.MaxBytesReader(writer, request.Body, maxIgnoredBodyBytes)); err != nil {
 		return NewProblem(http.StatusBadRequest, "the request's body is unreadable, expected none: %v", err)
@@ -68,6 +75,8 @@ func StreamState(writer http.ResponseWriter, request *http.Request, interval tim
 		case <-request.Context().Done():
 			return nil
 		case <-ticker.C:
+		case <-getSignal():
+			time.Sleep(minSignalInterval - time.Since(lastWriteTime))
 		}
 	}
 	return nil

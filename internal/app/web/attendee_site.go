@@ -253,7 +253,7 @@ func (site *attendeeSite) serveEvents(writer http.ResponseWriter, request *http.
 	defer site.agent.HoldMeeting()()
 	var meter peerShareMeter
 	text := textStream{feed: &site.player.TextFeed}
-	return httpapi.StreamState(writer, request, agentStateInterval, func() (any, error) {
+	return httpapi.StreamSignaledState(writer, request, agentStateInterval, text.getSignal, func() (any, error) {
 		state, err := site.getJoinedState(request)
 		peerShare := meter.updateShare(time.Now(), &state)
 		agent := &agentEvent{Interruption: state.Interruption, UploadLimit: state.UploadLimit, PeerShare: peerShare}

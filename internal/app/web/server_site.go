@@ -184,7 +184,7 @@ func (site *serverSite) serveEvents(writer http.ResponseWriter, request *http.Re
 		defer site.AddPage(claims, entry.Site)()
 	}
 	text := textStream{feed: site.Text}
-	return httpapi.StreamState(writer, request, serverStateInterval, func() (any, error) {
+	return httpapi.StreamSignaledState(writer, request, serverStateInterval, text.getSignal, func() (any, error) {
 		snapshot := site.GetControl()
 		if err := httpapi.CheckRevocation(claims, snapshot); err != nil {
 			return nil, err

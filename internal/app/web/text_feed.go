@@ -3,9 +3,11 @@ package web
 import (
 	"encoding/json"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
+	"example.com/meshrelay/internal/app/eventtext/board"
 	"example.com/meshrelay/internal/driver/native"
 	"example.com/meshrelay/internal/protocol/livetext"
 )
@@ -29,6 +31,8 @@ type TextFeed struct {
 	// entries is ordered by revision.
 	entries  []textEntry
 	revision int
+	// captionSignal is closed and cleared when a caption changes. Other items can wait for a stream's next poll.
+	captionSignal chan struct{}
 }
 
 // PlayText implements livetext.Player.
@@ -44,6 +48,10 @@ func (feed *TextFeed) PlayText(item livetext.Item) {
 	if item.Value != "" {
 		feed.revision++
 		feed.entries = append(feed.entries, textEntry{item, feed.revision})
+	}
+	if feed.captionSignal != nil && strings.HasPrefix(item.Key, board.CaptionKeyPrefix) {
+		close(feed.captionSignal)
+		feed.captionSignal = nil
 	}
 }
 
@@ -65,7 +73,11 @@ type textStream struct {
 	feed     *TextFeed
 	revision int
 	updates  []textUpdate
+	signal   <-chan struct{}
 }
+
+// getSignal returns a channel that is closed when a caption changes after the last getUpdates.
+func (stream *textStream) getSignal() <-chan struct{} { return stream.signal }
 
 // getUpdates returns the items that have changed since its previous result. Without a change, or if reserveBytes refuses their
 // size, it returns that result again, which causes no event. reserveBytes may be nil.
@@ -76,6 +88,10 @@ func (stream *textStream) getUpdates(reserveBytes func(byteCount int) bool) []te
 	}
 	feed.mutex.Lock()
 	defer feed.mutex.Unlock()
+	if feed.captionSignal == nil {
+		feed.captionSignal = make(chan struct{})
+	}
+	stream.signal = feed.captionSignal
 	const syntaxBytes = 40
 	var updates []textUpdate
 	now, byteCount := native.ReadClock(), 0

@@ -27,3 +27,28 @@ func TestAgentKeepsARepeatedItemThroughManyCaptions(t *testing.T) {
 		t.Errorf("a new page gets %d items, expected %d with the languages", len(updates), livetext.MaxItemCount)
 	}
 }
+
+func TestOnlyAChangedCaptionSignalsAStream(t *testing.T) {
+	stream := textStream{feed: &TextFeed{}}
+	for _, test := range []struct {
+		item           livetext.Item
+		expectedSignal bool
+	}{
+		{livetext.Item{Key: "index", Value: "1"}, false},
+		{livetext.Item{Key: "caption/1", Value: "1"}, true},
+		{livetext.Item{Key: "caption/1", Value: "1"}, false},
+		{livetext.Item{Key: "caption/1", Value: "2"}, true},
+	} {
+		stream.getUpdates(nil)
+		stream.feed.PlayText(test.item)
+		isSignaled := true
+		select {
+		case <-stream.getSignal():
+		default:
+			isSignaled = false
+		}
+		if isSignaled != test.expectedSignal {
+			t.Errorf("the signal is %v after %+v, expected %v", isSignaled, test.item, test.expectedSignal)
+		}
+	}
+}

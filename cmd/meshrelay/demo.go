@@ -48,7 +48,7 @@ func (command *demoCommand) Run(ctx context.Context, logger *slog.Logger) error 
 	}
 	defer meeting.Close()
 	fmt.Printf("\nWatch (open it twice, and one page feeds the other):\n  %s\n\n", meeting.Links.Watch)
-	fmt.Printf("Speak, with your camera and microphone (use headphones):\n  %s\n\n", meeting.Links.Speak)
+	fmt.Printf("Speak, with your camera and microphone (use headphones):\n  %s\n  %s\n\n", meeting.Links.Speak, meeting.AutomaticCaptions)
 	fmt.Printf("Watch through an agent:\n  %s\n\n", meeting.Links.WatchWithAgent)
 	fmt.Printf("Produce:\n  %s\n  For a replay, end the meeting there, publish it (which needs ffmpeg) and open the first link again.\n\n", meeting.Links.Produce)
 	fmt.Printf("Write captions:\n  %s\n\n", meeting.Links.Caption)

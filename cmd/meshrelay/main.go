@@ -33,6 +33,7 @@ type commandLine struct {
 	Speaker      speakerCommand     `cmd:"" help:"Publish one speaker to a meeting."`
 	Attendee     attendeeCommand    `cmd:"" help:"Run the agent that plays a meeting from the mesh and relays it."`
 	Relay        relayCommand       `cmd:"" help:"Supply an office with every meeting, without a browser."`
+	Caption      captionCommand     `cmd:"" help:"Caption a meeting with your speech recognizer, and translate the captions."`
 	Rehearse     rehearseCommand    `cmd:"" help:"Send synthetic media to the idle agents, silently, and report how it arrived."`
 	Recording    recordingCommand   `cmd:"" help:"Export or delete the recording of a meeting."`
 	Doctor       doctorCommand      `cmd:"" help:"Check UDP, NAT type, clock, certificates and disk, and say what to change."`

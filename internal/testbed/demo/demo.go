@@ -66,12 +66,15 @@ type Links struct {
 // Meeting is a running demo.
 type Meeting struct {
 	Links Links
+	// AutomaticCaptions is a sentence that says whether the user's voice gets them.
+	AutomaticCaptions string
 
 	config    Config
 	startTime time.Time
 	audit     *audit.Audit
 	cluster   *localcluster.Cluster
 	speakers  []*daemon.SpeakerAgent
+	clipIDs   map[media.SpeakerID]bool
 	// studio is the one of speakers that takes an encoder, or nil.
 	studio *daemon.SpeakerAgent
 	// attendees is indexed by region. viewer is the one behind Links.WatchWithAgent.
@@ -102,7 +105,7 @@ func Start(ctx context.Context, demoConfig Config) (*Meeting, error) {
 	for _, step := range []func() error{
 		func() error { return meeting.startStudio(ctx) },
 		func() error { return meeting.startSpeakers(clipCtx) },
-		func() error { return meeting.startAttendees(ctx) },
+		func() error { return meeting.startAttendees(ctx, clipCtx) },
 		meeting.reserveSpeakerIDs,
 		meeting.issueServerLinks,
 		func() error { return meeting.startText(clipCtx) },
@@ -124,13 +127,14 @@ func (meeting *Meeting) startSpeakers(ctx context.Context) error {
 	}
 	meeting.Links.Speak = config.FormatLink(meeting.cluster.Deployment.Regions[speakRegion].Servers[0].URL, token)
 	meeting.audit.SetPageSpeaker(user.Speaker, speakRegion)
+	meeting.clipIDs = map[media.SpeakerID]bool{}
 	for index := range clip.Count {
 		region := index % pageRegion
 		agent, _, err := meeting.cluster.StartSpeaker(ctx, fmt.Sprintf("Speaker %c", 'A'+index), region, meeting.audit.NewSpeaker(region), meeting.config.Logger)
 		if err != nil {
 			return err
 		}
-		meeting.speakers = append(meeting.speakers, agent)
+		meeting.speakers, meeting.clipIDs[media.SpeakerID(len(meeting.cluster.Speakers))] = append(meeting.speakers, agent), true
 		meeting.clips.Go(func() { meeting.playClip(ctx, index, agent) })
 	}
 	return nil
@@ -152,11 +156,18 @@ func (meeting *Meeting) readLaterSpeakers() error {
 	return err
 }
 
-func (meeting *Meeting) startAttendees(ctx context.Context) error {
+// startAttendees gives the first attendee automatic captions, which run until captionCtx ends.
+func (meeting *Meeting) startAttendees(ctx, captionCtx context.Context) (err error) {
 	for region, regionName := range regionNames[:pageRegion] {
 		for index := range attendeesPerRegion {
 			name := fmt.Sprintf("%s-attendee-%d", regionName, index+1)
-			agent, link, err := meeting.cluster.StartAttendee(ctx, name, region, daemon.AttendeeOptions{Player: meeting.audit.NewAttendee(name)}, meeting.config.Logger)
+			var player media.Player = meeting.audit.NewAttendee(name)
+			if region == watchRegion && index == 0 {
+				if player, err = meeting.addCaptioner(captionCtx, player); err != nil {
+					return err
+				}
+			}
+			agent, link, err := meeting.cluster.StartAttendee(ctx, name, region, daemon.AttendeeOptions{Player: player}, meeting.config.Logger)
 			if err != nil {
 				return err
 			}

@@ -58,7 +58,8 @@ func (meeting *Meeting) postCaptions(ctx context.Context, captioner console.Clie
 			continue
 		}
 		for language, format := range captionFormats {
-			caption := eventtext.CaptionRequest{Language: language, Text: fmt.Sprintf(format, 'A'+int(turn)%clip.Count), DurationMs: (turnDuration - time.Second).Milliseconds()}
+			// With a source, these do not override the captions of the user's voice.
+			caption := eventtext.CaptionRequest{Language: language, Source: "clips", Text: fmt.Sprintf(format, 'A'+int(turn)%clip.Count), DurationMs: (turnDuration - time.Second).Milliseconds()}
 			if err := captioner.Call(ctx, http.MethodPost, "captions", caption, &eventtext.Receipt{}); err != nil {
 				meeting.config.Logger.Debug("caption was refused", "error", err) // The user may have ended the meeting.
 			}

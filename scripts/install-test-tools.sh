@@ -19,6 +19,11 @@ packages=
 has_program "${MESHRELAY_CHROMIUM:-chromium}" || packages="$packages chromium"
 has_program ffprobe || packages="$packages ffmpeg"
 has_program "${MESHRELAY_NGINX:-nginx}" || has_program /usr/sbin/nginx || packages="$packages nginx"
+if [ "$(uname -s)" = Linux ]; then
+	/usr/bin/python3 -I -c 'import pocketsphinx' 2>/dev/null && [ -d /usr/share/pocketsphinx/model/en-us ] || packages="$packages python3-pocketsphinx pocketsphinx-en-us"
+	apertium -l 2>/dev/null | grep -q eng-spa || packages="$packages apertium-eng-spa"
+	has_program espeak-ng || packages="$packages espeak-ng"
+fi
 # The tests in network namespaces run only as root on Linux.
 if [ "$(uname -s)" = Linux ] && [ "$(id -u)" = 0 ]; then
 	has_program nft || packages="$packages nftables"

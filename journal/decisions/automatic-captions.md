@@ -63,6 +63,7 @@ of 100,000 in `town-hall`, and servers do not affect each other's meshes; the wh
 | --- | --- | --- | --- | --- | --- |
 | 5,625 | No captions | | 100.0% | 98.62% | 10.63% |
 | 5,625 | 1 | 77 / 155 ms | 100.0% | 98.63% | 10.76% |
+| 5,625 | 3, who share one translation a second | 129 / 1,527 ms | 100.0% | 98.61% | 10.73% |
 | 562 | No captions | | 100.0% | 99.13% | 9.88% |
 | 562 | 1 | 75 / 147 ms | 100.0% | 99.11% | 9.94% |
 | 562 | 3, each translated once a second | 551 / 1,545 ms | 100.0% | 99.26% | 10.01% |

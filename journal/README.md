@@ -17,6 +17,7 @@ Each file of `decisions/` gives one problem, the options that were tried with th
 - [Who assigns attendees to cells](decisions/cell-assignment.md)
 - [A cell stays within its processor](decisions/cell-processor.md)
 - [The checker](decisions/checker.md)
+- [Judging a change to the mesh](decisions/comparison-sets.md)
 - [Counting what was owed in the console](decisions/console-figures.md)
 - [The console's figures, and the rehearsal](decisions/console-reports-rehearsal.md)
 - [The control log](decisions/control-log.md)
@@ -51,6 +52,7 @@ Each file of `decisions/` gives one problem, the options that were tried with th
 - [Parity in the mesh, or repair alone](decisions/mesh-parity.md)
 - [A middle quality, and a thumbnail of the screen](decisions/middle-quality.md)
 - [Where pages missed main video](decisions/missed-frames.md)
+- [Models of stalls and of virtual machines](decisions/models-of-stalls.md)
 - [Failover, failback and the return of a region](decisions/moves-between-cells.md)
 - [Narrow downlinks](decisions/narrow-downlinks.md)
 - [The office relay, and one entry for a LAN](decisions/office-relay.md)
@@ -95,6 +97,7 @@ Each file of `decisions/` gives one problem, the options that were tried with th
 - [The speaker's uplink](decisions/speaker-uplink.md)
 - [An audit against the specifications](decisions/specification-audit.md)
 - [A group splits only after a burst of pages](decisions/split-after-a-burst.md)
+- [A server that stalls withdraws](decisions/stalling-server.md)
 - [RTMP and SRT input](decisions/studio-encoders.md)
 - [When most relays fail at once](decisions/supply-loss.md)
 - [TCP: which algorithm, and how to model it](decisions/tcp-model.md)
@@ -108,6 +111,7 @@ Each file of `decisions/` gives one problem, the options that were tried with th
 
 - [300 Chromium pages on several machines](measurements/300-pages.md)
 - [Runs with real browsers, up to release 1afd69d](measurements/browsers.md)
+- [The comparison sets on 1b181d26](measurements/comparison-sets-1b181d26.md)
 - [The page model compared with Chromium](measurements/page-model.md)
 - [A region of pages on real machines](measurements/pages-on-machines.md)
 - [Where the time goes in the full meeting](measurements/where-the-time-goes.md)

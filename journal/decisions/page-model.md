@@ -81,3 +81,35 @@ The model now has four checks at 0.9 s, which is fitted to that figure. Its idle
 - All its associations share one port, so a NAT mapping is open before a link's own STUN request, and a link never fails on a mapping of its own.
 - A site's NAT always allows hairpinning, which helps a cone NAT without mDNS.
 - Its TCP is the model of the server's BBR in both directions. A laptop's CUBIC may measure its uplink lower.
+
+## Backoff, bursts and `bufferedAmount`: not merged
+
+Three things in the source of Chromium's stack are missing from the model. [The patch](../patches/dcsctp-model.patch) adds them, with tests of the first two.
+
+- `bufferedAmount` falls only when the queue is empty, or by over 100 KiB (`SctpDataChannel::MaybeSendOnBufferedAmountChanged`). The page's limits of 12 to 60 kB therefore bound what was sent since the queue was last empty, not what waits.
+- The retransmission timeout doubles, up to 3 s. But each new message repeats the FORWARD-TSN chunk, at most once per round trip, and its answer resets the timer. So the backoff grows only while the path is down.
+- One message, acknowledgment or timeout releases at most four packets (`TransmissionControlBlock::SendBufferedPackets`).
+
+p99 in ms, in the two rows of the comparison above that changed most:
+
+| Row | Chromium | Model | Backoff | Four packets | Both | Both, with FORWARD-TSN |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1,840 kbit/s, 20 ms, 1.5% | 365 | 723 | 763 | 696 | 936 | 536 |
+| 300 kbit/s, 40 ms, 1.5% | 173 | 163 | 170 | 136 | 136 | 170 |
+
+Backoff without FORWARD-TSN took the model further from Chromium. With it, the other seven rows are within 6%, and the known miss is halved.
+
+The relay is no worse on the corrected model. Means of eight scenarios of pages from the full comparison set, on 1b181d26:
+
+| Model | Audio | Main | Egress |
+| --- | --- | --- | --- |
+| Today's | 99.56% | 64.7% | 7.7% |
+| Corrected, with an exact backlog | 99.73% | 67.6% | 7.6% |
+| Corrected, with Chromium's `bufferedAmount` | 99.68% | 65.4% | 7.7% |
+
+Nearly all of the last difference is `office-wifi`, whose result was then bimodal. After the changes for offices, two new seeds of it gave 95.4% and 98.2% with the exact backlog, and 97.9% and 98.0% with Chromium's.
+So I left the page's limits as they are. A page cannot learn the true backlog, and an estimate from the least window would overfill the queue during a timeout.
+
+**Why it is a patch.** It changes the packets of every simulated page, and two replayed campaign seeds then fail: 9500702 with a programme that lacks a key frame, and 7002065 with 44% of one attendee's picture.
+Both resemble failures of n-campaign13, and neither was traced. The tests of the simulator and the workloads were not run to the end.
+**Next:** trace those two, run all deterministic tests, merge it while no change to the mesh is in progress, and record the comparison sets again.

@@ -1,0 +1,36 @@
+# n-outage11: an attendee without any server plays what a cut-off region airs
+
+**Open.** A review of the checker found that it could not see this.
+
+## The checker's exemption had no end
+
+With a fallback region, an attendee whose ping was 400 ms overdue had "no own server", and `off_air_played` then needed the command in both regions. Nothing ended that, so a relay that never answered pings, or never moved, would have passed.
+
+The exemption now ends 10 s after the attendee's last contact, which is also the bound for a removal. From then on the region of that contact counts. A change of the primary does not restart the time; only an answer does.
+
+**A planted bug** made half of the attendees never change their region. `TestAttendeesWithSilentServersHaveAnotherWithinTenSeconds` passed with the old rule, and counts 294 frames for agents and 386 for pages with the new one.
+400 campaign seeds from 11,500,001 had no `off_air_played` under the new rule. One of 298 from 12,000,001 had: in 12000032 an attendee without a server plays 5 frames after the end, which the old rule excuses.
+
+## The bug
+
+The same happens without a planted bug if an attendee reaches its neighbors but no server of either region, while those neighbors use a fallback region that lacks a mute. It plays that speaker until it has a server again: 474 frames after the bound in the marked test.
+Its neighbors hear the speaker within the promise.
+
+**A possible fix, not tried:** after 10 s without a server, accept only manifests that the last server's region has signed. That costs such an attendee all media while its own region is really lost.
+
+## What the export's exemptions excuse
+
+Reports now count the saved on-air frames that the export lacks, under the first exemption of `on_air_not_exported` that applies. The campaign prints the sums.
+
+| Exemption | Frames in 298 seeds from 12,000,001 | Seeds |
+| --- | --- | --- |
+| `marked_after_reversal`: the speaker still marked them, or did so near a command | 20,348 | 96 |
+| `deleted` | 6,245 | 7 |
+| `near_command` | 3,544 | 198 |
+| `lost_disks` | 1,086 | 10 |
+| `undecodable` | 375 | 42 |
+| `lost_clock_readings` | 100 | 2 |
+| `marked_by_fallback_region`, `final_version_exported`, `precedes_undated_command` | 0 | 0 |
+
+The review had asked about the last three. They excused nothing in the 400 seeds from 11,500,001 either, so they hide no common loss.
+The largest is the time until a speaker learns of a reversal, about 210 frames in each seed that has it.

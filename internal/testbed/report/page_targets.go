@@ -27,12 +27,12 @@ var pageTargets = map[string]func(list *targetList){
 	"region-restart-browsers":  func(list *targetList) { list.addOutageTargets(0.12, 16, 20) },
 	"server-stalls": func(list *targetList) {
 		list.addOutageTargets(0.08, 23, 25)
-		list.addShareInEachSecond("india", 23, 0.9, audioKey)
-		list.addShareInEachSecond("india", 26, 0.9, mainKey)
+		list.addShare(list.selectSecondsOfIndia(23), 0.9, audioKey)
+		list.addShare(list.selectSecondsOfIndia(26), 0.9, mainKey)
 	},
 	"pause-during-move": func(list *targetList) {
-		list.addShareInEachSecond("india", 19, 0.9, audioKey)
-		list.addShareInEachSecond("india", 22, 0.9, mainKey)
+		list.addShare(list.selectSecondsOfIndia(19), 0.9, audioKey)
+		list.addShare(list.selectSecondsOfIndia(22), 0.9, mainKey)
 	},
 	"region-flaps": func(list *targetList) { list.addMaximum(list.total, audioGapKey, 5000) },
 	"office-wifi": func(list *targetList) {
@@ -73,9 +73,9 @@ var pageTargets = map[string]func(list *targetList){
 	"town-hall": func(list *targetList) {
 		list.addQuality(0.08, 0.9995, 0.995)
 		list.addRecovery(3)
-		list.addShareInEachSecond("india", 11, 0.9, audioKey)
-		list.addShareInEachSecond("india", 14, 0.999, audioKey)
-		list.addShareInEachSecond("india", 15, 0.99, mainKey)
+		list.addShare(list.selectSecondsOfIndia(11), 0.9, audioKey)
+		list.addShare(list.selectSecondsOfIndia(14), 0.999, audioKey)
+		list.addShare(list.selectSecondsOfIndia(15), 0.99, mainKey)
 		list.addMinimum(list.selectRegion("india"), "good_session_share", 0.97)
 	},
 	"go-live-rush": func(list *targetList) {

@@ -105,10 +105,10 @@ func (list *targetList) addShareFrom(second int, limit float64, keys ...string) 
 	list.addShare(regions, 1-regionMissFactor*(1-limit), keys...)
 }
 
-// addShareInEachSecond adds the least share on time in region in every second from firstSecond of the measured time on.
-func (list *targetList) addShareInEachSecond(region string, firstSecond int, limit float64, key string) {
-	timeline := slices.DeleteFunc(slices.Clone(list.report.Timeline), func(point checker.TimelinePoint) bool { return point.Region != region })
-	list.addShare(selectPeriods(timeline, firstSecond, 1), limit, key)
+// selectSecondsOfIndia returns each second of that region from firstSecond of the measured time on.
+func (list *targetList) selectSecondsOfIndia(firstSecond int) []scope {
+	timeline := slices.DeleteFunc(slices.Clone(list.report.Timeline), func(point checker.TimelinePoint) bool { return point.Region != "india" })
+	return selectPeriods(timeline, firstSecond, 1)
 }
 
 func (list *targetList) addQuality(egress, audio, video float64) {

@@ -87,8 +87,8 @@ func TestOnlyNewSeedsDrawStallsPolicersAndLargeOfficesOnWiFi(t *testing.T) {
 				isDrawn[string(stall.Scope)] = true
 			}
 			for _, class := range parsed.AccessClasses {
-				isDrawn["policer"] = isDrawn["policer"] || class.Access.UDPRate > 0
-				isDrawn["office"] = isDrawn["office"] || class.Site.Size > 1000 && class.Access.Stall.Duration > 0
+				isDrawn["policer"] = isDrawn["policer"] || class.UDPRate > 0
+				isDrawn["office"] = isDrawn["office"] || class.Site.Size > 1000 && class.Stall.Duration > 0
 			}
 		}
 		for _, name := range []string{"page", "machine", "server", "policer", "office"} {

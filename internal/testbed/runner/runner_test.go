@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"strings"
 	"testing"
 
 	"example.com/meshrelay/internal/testbed/report"
@@ -60,6 +62,9 @@ func checkBenchRun(t *testing.T, scenarioPath string) *report.Report {
 	}
 	if (runError == nil) != (result.GetError() == nil) {
 		t.Errorf("the command ended with %v and the report says %v, expected both or neither to be an error", runError, result.GetError())
+	}
+	if table, err := os.ReadFile(filepath.Join(directory, "time.md")); err != nil || !strings.Contains(string(table), "| Capture to saved on two disks |") {
+		t.Errorf("time.md is %q (%v), expected a row for saving", table, err)
 	}
 	if result.CountViolations() > 0 {
 		t.Fatalf("violations are %v, expected none: %+v", result.Violations, result.Examples)

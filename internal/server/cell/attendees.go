@@ -1,6 +1,7 @@
 package cell
 
 import (
+	"cmp"
 	"net/netip"
 	"time"
 
@@ -90,7 +91,7 @@ func (attendee *client) describeAttendee() Attendee {
 		IsSupplying: attendee.presence.peering == wire.Uploading,
 	}
 	if described.Sharing == AddressHidden && described.Site == "" {
-		described.PublicIP = attendee.publicAddress.Addr()
+		described.PublicIP = cmp.Or(attendee.observed.ip, attendee.publicAddress.Addr())
 	}
 	return described
 }

@@ -1,6 +1,7 @@
 package cell
 
 import (
+	"net/netip"
 	"time"
 
 	"example.com/meshrelay/internal/link/peerlink"
@@ -27,14 +28,18 @@ func (members *memberRegistry) relaySignal(sender *client, signal wire.Signal) {
 	if sender.member == nil || recipient == nil || !sender.signalLimiter.ConsumeTokens(members.now, interval, signalBurst*signalInterval) {
 		return
 	}
+	sender.observed.restrictSignal(&signal, &members.clients.stunSources)
 	signal.Peer = wire.GetPeerID(sender.link.Session.GetRemoteKey())
 	peerlink.Send(members.sender, &recipient.Owner.(*client).link, signal)
 }
 
 // describePage corrects the profile of a page, and returns whether its UDP works. Its neighbors will send to the address
-// of its TCP connection, which a proxy hides. It has no LAN address to hand out, so the pages behind one public address
+// of its TCP connection, which a proxy hides, or to observedIP if that is valid. It has no LAN address to hand out, so the pages behind one public address
 // are presumed to be a site until their dials fail.
-func describePage(profile *tracker.Profile, join *wire.Join, siteName string) (hasUDP bool) {
+func describePage(profile *tracker.Profile, join *wire.Join, observedIP netip.Addr, siteName string) (hasUDP bool) {
+	if observedIP.IsValid() {
+		profile.PublicAddress = netip.AddrPortFrom(observedIP, profile.PublicAddress.Port())
+	}
 	publicIP := profile.PublicAddress.Addr()
 	profile.IsPage, profile.LocalAddress, profile.Site = true, profile.PublicAddress, siteName
 	if siteName == "" {

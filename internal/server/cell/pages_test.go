@@ -76,6 +76,48 @@ func TestCellRelaysBoundedSignalsBetweenMembersAndNamesTheSender(t *testing.T) {
 	}
 }
 
+func TestAddressInTheOtherIPFamilyIsPassedOnOnlyAfterASTUNRequestFromIt(t *testing.T) {
+	meeting := servertest.StartMeeting(t, 1)
+	meeting.RunFor(servertest.WarmupDuration)
+	server, browserUDP := meeting.Servers[0], meeting.StartClient()
+	sender, recipient := meeting.StartClientAt(netip.MustParseAddrPort("[2001:db8::1]:5000")), meeting.StartClient()
+	for index, observedIP := range []netip.Addr{browserUDP.Address.Addr(), recipient.Address.Addr()} {
+		member := []*servertest.Client{sender, recipient}[index]
+		member.DialHost(server.CellHost, server.StaticKey, meeting.IssueAttendeeToken())
+		meeting.RunFor(2 * roundTrip)
+		joinAsPage(meeting, member, netip.Addr{}, observedIP)
+	}
+	for _, attendee := range server.Cells[0].AppendAttendees(meeting.Now, nil) {
+		if attendee.Sharing != cell.CanShare {
+			t.Errorf("the sharing of %s is %v, expected %v", attendee.Subject, attendee.Sharing, cell.CanShare)
+		}
+	}
+	checkSignal := func(port uint16, isPassedOn bool) {
+		t.Helper()
+		sent := wire.Description{Username: "user", Password: "passwordpasswordpassword", PublicPort: port}
+		sent.Hosts[0] = wire.HostCandidate{IP: browserUDP.Address.Addr(), Port: port}
+		sender.SendMessages(wire.Signal{Peer: recipient.ID, Description: sent})
+		expected := wire.Description{Username: sent.Username, Password: sent.Password}
+		if isPassedOn {
+			expected = sent
+		}
+		signals := selectMessages(meeting.RecordMessages(roundTrip), wire.SignalType)
+		if len(signals) != 1 {
+			t.Fatalf("the cell relayed %d signals, expected 1", len(signals))
+		}
+		if actual := servertest.ParseMessage(signals[0], wire.ParseSignal).Description; actual != expected {
+			t.Errorf("the relayed description is %+v, expected %+v", actual, expected)
+		}
+	}
+	port := browserUDP.Address.Port()
+	checkSignal(port, false)
+	browserUDP.SendPacket(node.Endpoint{Address: server.CellHost.Address}, []byte("\x00\x01\x00\x00\x21\x12\xa4\x42transaction."))
+	meeting.RunFor(roundTrip)
+	checkSignal(port+1, false)
+	checkSignal(port, true)
+	checkSignal(port+1, true)
+}
+
 func TestSTUNAnswersStayWithinTheFloor(t *testing.T) {
 	meeting, clients := startClients(t, 1, 0)
 	cellHost, request := meeting.Servers[0].CellHost, []byte("\x00\x01\x00\x00\x21\x12\xa4\x42transaction.")

@@ -13,7 +13,7 @@ func (cell *Cell) HandleSubnets(now clock.Instant, subnets *subnet.Map) {
 	cell.beginEvent(now)
 	cell.subnets.Map = subnets
 	for _, attendee := range cell.clients.list {
-		if cell.subnets.findMemberSubnet(attendee.localIP, attendee.publicAddress.Addr(), attendee.isPage).Peering != attendee.peering {
+		if cell.subnets.findMemberSubnet(attendee.localIP, attendee.publicAddress.Addr(), attendee.observed.ip, attendee.isPage).Peering != attendee.peering {
 			cell.members.removeMember(attendee)
 		}
 	}
@@ -23,8 +23,12 @@ func (cell *Cell) HandleSubnets(now clock.Instant, subnets *subnet.Map) {
 // subnetResolver finds an attendee's site and peering policy. Map may be nil.
 type subnetResolver struct{ *subnet.Map }
 
-// findMemberSubnet is findSubnet with the policy of a page whose address is hidden.
-func (subnets subnetResolver) findMemberSubnet(local, public netip.Addr, isPage bool) subnet.Entry {
+// findMemberSubnet is findSubnet with the policy of a page whose address is hidden. observed is an observedAddress.ip, and counts like
+// public, since a map can name an office in only one IP family.
+func (subnets subnetResolver) findMemberSubnet(local, public, observed netip.Addr, isPage bool) subnet.Entry {
+	if observed.IsValid() && !subnets.isMapped(public) {
+		public = observed
+	}
 	entry := subnets.findSubnet(local, public)
 	if isPage {
 		entry.Peering = subnets.getHiddenPolicy(entry, local, public)

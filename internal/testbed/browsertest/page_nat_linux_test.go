@@ -16,8 +16,8 @@ import (
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
-// addReverseProxy puts the first server behind a proxy, whose connections come from loopback.
-func addReverseProxy(t *testing.T, files *config.Cluster) {
+// addReverseProxy puts the first server behind a proxy, whose connections come from loopback. It puts forwardedPrefix before each client's address.
+func addReverseProxy(t *testing.T, files *config.Cluster, forwardedPrefix string) {
 	t.Helper()
 	address := files.Deployment.Regions[0].Servers[0].IngestAddress
 	upstream := &url.URL{Scheme: "http", Host: fmt.Sprint("127.0.0.1:", address.Port())}
@@ -27,13 +27,20 @@ func addReverseProxy(t *testing.T, files *config.Cluster) {
 	handler := &httputil.ReverseProxy{ErrorLog: slog.NewLogLogger(slog.DiscardHandler, slog.LevelError), Rewrite: func(request *httputil.ProxyRequest) {
 		request.SetURL(upstream)
 		request.SetXForwarded()
+		request.Out.Header.Set("X-Forwarded-For", forwardedPrefix+request.Out.Header.Get("X-Forwarded-For"))
 	}}
 	proxy := &httptest.Server{Listener: listener, Config: &http.Server{Handler: handler, ReadHeaderTimeout: waitTimeout}}
 	proxy.Start()
 	t.Cleanup(proxy.Close)
 }
 
-func TestPagesConnectThroughTwoNATsAndAReverseProxy(t *testing.T) {
+func TestPagesConnectThroughTwoNATsAndAReverseProxy(t *testing.T) { checkHomesShare(t, "") }
+
+// The server sees each WebSocket come from an IPv6 address of its own, and STUN uses IPv4.
+func TestHomesWithIPv4AndIPv6Share(t *testing.T) { checkHomesShare(t, "2001:db8::") }
+
+func checkHomesShare(t *testing.T, forwardedPrefix string) {
+	t.Helper()
 	runInParallel(t)
 	if !enterNamespace(t) {
 		return
@@ -45,7 +52,7 @@ func TestPagesConnectThroughTwoNATsAndAReverseProxy(t *testing.T) {
 	meeting := startCoreMeeting(t, localcluster.Config{
 		RegionNames: []string{"europe"}, ServersPerRegion: 1, EditCluster: func(files *config.Cluster) {
 			moveServers(serverAddress)(files)
-			addReverseProxy(t, files)
+			addReverseProxy(t, files, forwardedPrefix)
 		},
 	})
 	meeting.browser = startHomeBrowser()

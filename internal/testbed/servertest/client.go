@@ -1,6 +1,7 @@
 package servertest
 
 import (
+	"net/netip"
 	"time"
 
 	"example.com/meshrelay/internal/base/clock"
@@ -27,7 +28,16 @@ func (meeting *Meeting) StartClient() *Client {
 
 // StartClientWithKey is StartClient with the private key that several clients may share.
 func (meeting *Meeting) StartClientWithKey(privateKey [32]byte) *Client {
-	client := &Client{Host: meeting.addHost(true)}
+	return startClientOnHost(meeting.addHost(true), privateKey)
+}
+
+// StartClientAt is StartClient with address.
+func (meeting *Meeting) StartClientAt(address netip.AddrPort) *Client {
+	return startClientOnHost(meeting.addHostAt(address, true), [32]byte{0, 2, byte(len(meeting.hosts) >> 8), byte(len(meeting.hosts))})
+}
+
+func startClientOnHost(host *Host, privateKey [32]byte) *Client {
+	client := &Client{Host: host}
 	env := client.newEnvironment()
 	keypair := suite.DeriveKeypair(env.Suite, privateKey)
 	client.ID, client.Table = wire.GetPeerID(keypair.Public), session.NewTable(env, session.Config{Keypair: keypair, Handler: client})

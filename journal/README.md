@@ -72,6 +72,7 @@ Each file of `decisions/` gives one problem, the options that were tried with th
 - [An encoder that directly follows another gets its own epoch](decisions/publisher-epochs.md)
 - [Pulling ahead, and who decides the topology](decisions/pull-ahead.md)
 - [What a raised cap counts on](decisions/raising-the-cap.md)
+- [Proxies, sleep, two IP families and Local Network Access](decisions/real-networks.md)
 - [Deleting a recording](decisions/recording-deletion.md)
 - [Exporting the programme](decisions/recording-export.md)
 - [Checking stored data, and refilling a disk](decisions/recording-integrity.md)

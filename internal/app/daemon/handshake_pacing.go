@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/meshrelay/internal/base/clock"
@@ -25,6 +26,23 @@ var (
 )
 
 type handshakeReserver func(now clock.Instant, ticket *server.HandshakeTicket) bool
+
+// handshakeDelays tells whether a handshake has had to wait within the last second. It is safe for concurrent use.
+type handshakeDelays struct{ endTime atomic.Int64 }
+
+func (delays *handshakeDelays) wrapReserver(reserveHandshake handshakeReserver) handshakeReserver {
+	return func(now clock.Instant, ticket *server.HandshakeTicket) bool {
+		isGranted := reserveHandshake(now, ticket)
+		if !isGranted {
+			delays.endTime.Store(int64(now.Add(time.Second)))
+		}
+		return isGranted
+	}
+}
+
+func (delays *handshakeDelays) isDelaying() bool {
+	return int64(native.ReadClock()) < delays.endTime.Load()
+}
 
 // isGrease is true for the extensions of RFC 8701, which Chromium and Safari send.
 func isGrease(extensionType uint16) bool {

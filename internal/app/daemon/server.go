@@ -55,11 +55,12 @@ type Server struct {
 	// Mux serves the server's URL. See mountRoutes.
 	Mux *http.ServeMux
 
-	mode    serverMode
-	console *console.Console
-	monitor *monitor.Monitor
-	text    serverText
-	replays *replay.Library
+	mode            serverMode
+	console         *console.Console
+	monitor         *monitor.Monitor
+	text            serverText
+	handshakeDelays handshakeDelays
+	replays         *replay.Library
 	// getStoredTitle is readStoredTitle with a cache.
 	getStoredTitle func() string
 	overload       *overloadControl
@@ -156,7 +157,7 @@ func (process *Server) openMachines(context.Context) (err error) {
 }
 
 func (process *Server) openListeners(ctx context.Context) error {
-	tlsConfig := paceHandshakes(process.tlsConfig, process.Machines.ReserveHandshake)
+	tlsConfig := paceHandshakes(process.tlsConfig, process.handshakeDelays.wrapReserver(process.Machines.ReserveHandshake))
 	if tlsConfig != nil {
 		process.overload.queueHandshakes(tlsConfig)
 	}

@@ -36,6 +36,7 @@ func (process *Server) mountPages() error {
 		GetControl: process.getControl, GetTitle: process.getTitle, AddViewer: process.addViewer, GetRegions: process.getPublishedRegions,
 		IsIsolated:                cacheResult(func() bool { return process.GetIngestStatus().Availability != ingest.Available }),
 		AuthenticateReplayViewer:  process.authenticateReplayViewer,
+		IsDelayingHandshakes:      process.handshakeDelays.isDelaying,
 		IsResuming:                cacheResult(consoleServer{process}.IsResuming),
 		HasJustResumed:            cacheResult(func() bool { return process.getQueuedDuration(0) > 0 }),
 		AddPage:                   func(claims auth.Claims, site string) func() { return process.console.AddPage(claims, site) },

@@ -94,6 +94,8 @@ func RunChecks(ctx context.Context, checkConfig Config) ([]Finding, error) {
 	for index := range servers {
 		workers.Go(func() { webResults[index] = checkWeb(ctx, &checkConfig, &servers[index]) })
 	}
+	var privateHosts map[string]bool
+	workers.Go(func() { privateHosts = classifyHosts(ctx, checkConfig.Deployment.LinkURL, servers) })
 	paths, err := probePaths(ctx, checkConfig.HTTPClient, servers)
 	if workers.Wait(); err != nil {
 		return nil, err
@@ -104,6 +106,8 @@ func RunChecks(ctx context.Context, checkConfig Config) ([]Finding, error) {
 	}
 	if checkConfig.Server == nil {
 		findings = append(findings, paths.checkNAT()...)
+		findings = append(findings, paths.checkStreamAddress()...)
+		findings = append(findings, checkAddressSpaces(checkConfig.Deployment.LinkURL, servers, privateHosts)...)
 	}
 	clockFindings, serverTime := checkClock(webResults, checkConfig.Server != nil)
 	findings = append(findings, clockFindings...)

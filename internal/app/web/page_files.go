@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"path"
 	"slices"
+	"sync"
 
 	"example.com/meshrelay/internal/app/pagepeer/bundle"
 )
@@ -28,8 +29,14 @@ func buildFile(name string) []byte {
 			body = bytes.ReplaceAll(body, []byte("/"+assetName), []byte(getVersionedPath(assetName)))
 		}
 	}
+	if path.Dir(name) == "pages" {
+		body = bytes.Replace(body, []byte("</title>"), slices.Concat([]byte("</title><script>"), getLoadRetryScript(), []byte("</script>")), 1)
+	}
 	return body
 }
+
+// getLoadRetryScript returns the inline script of every page.
+var getLoadRetryScript = sync.OnceValue(func() []byte { return bundleAsset("assets/load_retry.js") })
 
 func getVersionedPath(assetName string) string { return "/" + assetName + "?" + getVersionQuery() }
 

@@ -42,6 +42,8 @@ type ServerSiteConfig struct {
 	IsIsolated func() bool
 	// IsRegionLost returns pageconfig.Config.IsRegionLost for the index region. It may be nil.
 	IsRegionLost func(region int) bool
+	// IsDelayingHandshakes reports whether WebSockets wait for the egress budget. It may be nil, and must be cheap.
+	IsDelayingHandshakes func() bool
 	// IsResuming is the argument of httpapi.DelayRequest. It must be cheap.
 	IsResuming func() bool
 	// HasJustResumed is true while a new request can have waited in a socket during a pause. It must be cheap.
@@ -88,6 +90,7 @@ func MountServerSite(mux *http.ServeMux, siteConfig ServerSiteConfig) {
 		httpapi.WriteJSON(writer, map[string]any{"has_sign_in": site.HasSignIn, "protocol_version": session.ProtocolVersion, "page_files": ListPageFiles()})
 	})
 	mux.Handle("GET /api/ping", httpapi.NoContentHandler)
+	mux.Handle("GET /api/handshakes", httpapi.AllowCrossOrigin(http.HandlerFunc(site.serveHandshakeState)))
 	mux.Handle("GET /api/availability", httpapi.AllowCrossOrigin(httpapi.HandlerFunc(site.serveAvailability)))
 	mux.Handle("OPTIONS /api/events", httpapi.NoContentHandler)
 	mux.Handle("GET /api/events", httpapi.AllowCrossOrigin(httpapi.HandlerFunc(site.serveEvents)))
@@ -155,6 +158,15 @@ func (site *serverSite) serveAvailability(writer http.ResponseWriter, _ *http.Re
 	}
 	writer.WriteHeader(http.StatusNoContent)
 	return nil
+}
+
+// serveHandshakeState tells a page whether a slow WebSocket handshake is to be expected.
+func (site *serverSite) serveHandshakeState(writer http.ResponseWriter, _ *http.Request) {
+	if site.IsDelayingHandshakes != nil && site.IsDelayingHandshakes() {
+		writer.WriteHeader(http.StatusServiceUnavailable)
+	} else {
+		writer.WriteHeader(http.StatusNoContent)
+	}
 }
 
 // authenticateViewer also refuses a removed subject. After a pause, it first waits for the commands of that time.

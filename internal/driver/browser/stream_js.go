@@ -79,12 +79,13 @@ func (host *Host) CloseStream(destination node.Endpoint) {
 }
 
 // openStream starts to connect to the machine at address. It returns nil if no server has that address.
+// server_sockets.js defines the function that it calls.
 func (host *Host) openStream(address netip.AddrPort) *stream {
 	url, isKnown := streamwire.GetStreamURL(host.servers, address)
 	if !isKnown {
 		return nil
 	}
-	opened := &stream{host: host, socket: js.Global().Get("WebSocket").New("ws"+strings.TrimPrefix(url, "http"), streamwire.StreamProtocol)}
+	opened := &stream{host: host, socket: js.Global().Call("openMeshrelaySocket", "ws"+strings.TrimPrefix(url, "http"), streamwire.StreamProtocol)}
 	opened.listener = js.FuncOf(func(_ js.Value, arguments []js.Value) any {
 		host.Call(func(now clock.Instant) {
 			opened.handleEvent(now, node.Endpoint{Address: address, IsStream: true}, arguments[0])

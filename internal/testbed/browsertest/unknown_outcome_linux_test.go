@@ -6,8 +6,6 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -45,10 +43,7 @@ func startInterceptedMeeting(t *testing.T) *interceptedMeeting {
 	meeting.Cluster = startCluster(t, localcluster.Config{RegionNames: []string{"europe"}, ServersPerRegion: 3, EditCluster: func(files *config.Cluster) {
 		servers := files.Deployment.Regions[0].Servers
 		for index := range servers {
-			upstream, err := url.Parse(servers[index].URL)
-			testutil.CheckNoError(t, err)
-			forwarder := httputil.NewSingleHostReverseProxy(upstream)
-			forwarder.ErrorHandler = func(writer http.ResponseWriter, _ *http.Request, _ error) { writer.WriteHeader(http.StatusBadGateway) }
+			forwarder := newForwarder(t, servers[index].URL)
 			proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 				sender, _, isFromServer := strings.Cut(httpapi.GetBearerToken(request), "~")
 				isCut := isFromServer && (sender == "europe-1") != (index == 0)
@@ -65,7 +60,7 @@ func startInterceptedMeeting(t *testing.T) *interceptedMeeting {
 			t.Cleanup(proxy.Close)
 			t.Cleanup(proxy.CloseClientConnections)
 			meeting.forwarders = append(meeting.forwarders, forwarder)
-			files.Servers[index].Listen.HTTP, servers[index].URL = upstream.Host, proxy.URL
+			files.Servers[index].Listen.HTTP, servers[index].URL = strings.TrimPrefix(servers[index].URL, "http://"), proxy.URL
 		}
 		files.Agent.Servers = files.Deployment.GetServerURLs()
 	}})

@@ -24,7 +24,8 @@ func listAdvice(region, site string, people audience) (advice []string) {
 	for _, office := range slices.Sorted(maps.Keys(pageCounts)) {
 		if pageCounts[office] > 1 {
 			advice = append(advice, fmt.Sprintf("In %s (region %s), %d pages reached no colleague, so each drew its own copy. If they share a LAN, "+
-				"run an office relay there, let mDNS pass, or add the servers' URLs to the Chrome and Edge policy WebRtcLocalIpsAllowedUrls.", office, region, pageCounts[office]))
+				"run an office relay there, let mDNS pass, or add the servers' URLs to the Chrome and Edge policy WebRtcLocalIpsAllowedUrls. "+
+				"If the pages say that Local Network Access is denied, add those URLs to the policy LocalNetworkAccessAllowedForUrls.", office, region, pageCounts[office]))
 		}
 	}
 	return advice

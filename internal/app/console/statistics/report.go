@@ -21,14 +21,14 @@ type Reason struct {
 // reasons has the entry of each cell.Sharing at its index, and then that of an attendee who shared.
 var reasons = [cell.SharingCount + 1]Reason{
 	cell.CanShare:         {"not_needed", "Not needed", "Able to share, but other attendees or the servers supplied everyone."},
-	cell.UDPBlocked:       {"udp_blocked", "UDP blocked", "A firewall blocks UDP to the servers, so only TCP reached them."},
+	cell.UDPBlocked:       {"udp_blocked", "UDP blocked", "A firewall blocks UDP to the servers, or a proxy gives a page's TCP another address than its UDP."},
 	cell.PeeringOff:       {"peering_off", "Peering off", "The subnet map or a producer turned off peering for this network."},
 	cell.ReceiveOnly:      {"receive_only", "Receive-only subnet", "The subnet map makes this network receive-only."},
 	cell.UserDeclined:     {"user_declined", "Sharing turned off", "The attendee or the agent's upload_limit turned sharing off."},
 	cell.SymmetricNAT:     {"symmetric_nat", "Symmetric NAT", "The NAT maps each destination to another port, so few peers can connect."},
 	cell.PeersUnreachable: {"peers_unreachable", "Peers unreachable", "UDP reached the servers but not other attendees; check host firewalls and client isolation."},
 	cell.NoAgent:          {"no_agent", "No agent", "Watched directly from a server, in a browser or player that cannot share."},
-	cell.AddressHidden:    {"address_hidden", "Address hidden", "The browser hides its address, and the page reached no colleague in its office."},
+	cell.AddressHidden:    {"address_hidden", "Address hidden", "The browser hides its address or denies Local Network Access, and the page reached no colleague in its office."},
 	sharedIndex:           {"shared", "Shared", "Uploaded to other attendees."},
 }
 

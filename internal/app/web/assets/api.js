@@ -33,6 +33,8 @@ export class RequestError extends Error {
     this.status = status;
     this.retryAfterMs = retryAfterMs;
     this.problem = problem;
+    /** True if the response has no problem details, so that it is a proxy's own. */
+    this.isFromProxy = false;
   }
 }
 
@@ -68,9 +70,10 @@ export async function sendRequest(url, options = {}) {
     headers: { Authorization: `Bearer ${token}`, ...options.headers },
   });
   if (response.ok) return response;
-  const problem = await response.json().catch(() => ({}));
+  const problem = (await response.json().catch(() => undefined)) ?? {};
   const retryAfterMs = 1000 * Number(response.headers.get("Retry-After")) || 0;
-  throw new RequestError(response.status, problem.detail ?? `the response status is ${response.status}`, retryAfterMs, problem);
+  const error = new RequestError(response.status, problem.detail ?? `the response status is ${response.status}`, retryAfterMs, problem);
+  throw Object.assign(error, { isFromProxy: !problem.detail });
 }
 
 /**
@@ -163,12 +166,13 @@ export async function streamState(url, handleState, signal) {
 }
 
 /**
- * Reports whether repeating the request that threw error cannot succeed.
+ * Reports whether repeating the request that threw error cannot succeed. Only a server can tell: a proxy refuses requests while it
+ * limits a rate, scans a file or reloads its routes.
  * @param {unknown} error
  * @returns {error is RequestError}
  */
 export function isPermanentError(error) {
-  return error instanceof RequestError && error.status < 500 && error.retryAfterMs === 0;
+  return error instanceof RequestError && error.status < 500 && error.retryAfterMs === 0 && !error.isFromProxy;
 }
 
 /**

@@ -13,11 +13,12 @@ import { findMissingFeature } from "./frame_player.js";
 import { resendTurns } from "./guest_turns.js";
 import { navigateToAgent, openAgent, quotedLink } from "./handoff.js";
 import { watchLinkExpiry } from "./link_expiry.js";
+import { createLocalNetworkHint, moveToServerIfBlocked } from "./local_network.js";
 import { pollMeeting } from "./meeting_poll.js";
 import { PeerSource } from "./peer_source.js";
 import { prefetchPageFiles } from "./prefetch.js";
 import { selectRegion } from "./regions.js";
-import { isPhone, SharingControl } from "./sharing.js";
+import { isPhone, restrictStoredSharing, SharingControl } from "./sharing.js";
 import { tabStorage } from "./storage.js";
 import { Submitter } from "./submitter.js";
 import { ServerSource } from "./whep_source.js";
@@ -111,6 +112,10 @@ async function offerReplay(meeting) {
 async function watchInPage(meeting, region) {
   const tileCount = 1 + meeting.thumbnail_count;
   const missingFeature = findMissingFeature(["WebAssembly"]);
+  // These come from moveToServerIfBlocked on another origin. They count once, so that a reload undoes no later choice.
+  if (!tabStorage.getItem("joined")) restrictStoredSharing(linkParameters.get("moved_upload_limit"));
+  if (linkParameters.has("has_joined")) tabStorage.setItem("joined", "true");
+  void moveToServerIfBlocked(region, () => ({ moved_upload_limit: sharing?.getChoice() ?? "", ...(tabStorage.getItem("joined") && { has_joined: "true" }) }));
   const sharing = missingFeature ? undefined : new SharingControl(meeting.regions.flatMap(({ server_urls: urls }) => urls).filter(Boolean), Boolean(meeting.is_server_only));
   bindButton("use-agent", async () => setText("agent-note", await openAgent(meeting, region, sharing)));
   const allowsPeers = () => sharing?.allowsPeers() ?? true;
@@ -127,10 +132,11 @@ async function watchInPage(meeting, region) {
   tabStorage.setItem("joined", "true");
   startText(meeting, () => region);
   const createServerSource = () => Object.assign(new ServerSource(tileCount, region), { reason: missingFeature });
-  if (!peer) return watchMeeting(new AttendeeView(), createServerSource());
+  const view = new AttendeeView(createLocalNetworkHint(region));
+  if (!peer) return watchMeeting(view, createServerSource());
   peer.player.startSound();
   await region;
-  return watchMeeting(new AttendeeView(), peer, createServerSource);
+  return watchMeeting(view, peer, createServerSource);
 }
 
 /** Has the attendee agent start the speaker program, and moves to its page. */

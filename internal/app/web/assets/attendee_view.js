@@ -2,6 +2,7 @@
 
 import { captionSpeakerNames } from "./captions.js";
 import { bindButton, getElement, setPill, setText, setVisible } from "./dom.js";
+import { describeLocalNetworkDenial } from "./local_network.js";
 import { tabStorage } from "./storage.js";
 import { getSpeakerName } from "./tile.js";
 
@@ -87,8 +88,11 @@ export class AttendeeView {
   #unnamedTimes = new Map();
   /** The last talker whom no tile showed. */
   #unseenTalker = { speakerID: 0, time: -Infinity };
+  #getNetworkHint;
 
-  constructor() {
+  /** @param {() => string} [getNetworkHint] Names a possible cause while no server is connected. */
+  constructor(getNetworkHint = () => "") {
+    this.#getNetworkHint = getNetworkHint;
     this.#bindControls();
     this.#timer = setInterval(() => this.#source && this.#render(this.#source), renderIntervalMs);
   }
@@ -152,13 +156,13 @@ export class AttendeeView {
     const phase = source.meeting?.phase;
     const hasSpeaker = this.#renderTiles(source, phase === "live");
     setText("banner", source.meeting?.banner ?? "");
-    setText("source", source.description);
+    setText("source", [source.description, describeLocalNetworkDenial()].filter(Boolean).join(" · "));
     setVisible("footer", true);
     if (phase === "ended") {
       showEnd();
     } else if (source.interruption || !phase) {
       setPill("phase", phase ? "Reconnecting" : "Connecting", "warning");
-      const cause = navigator.onLine || !source.interruption ? source.interruption : "This device has no network connection.";
+      const cause = navigator.onLine || !source.interruption ? `${source.interruption} ${this.#getNetworkHint()}`.trim() : "This device has no network connection.";
       // Media can outlast the event stream.
       showSlate(hasSpeaker ? "" : phase ? "Reconnecting" : "Connecting", cause, true);
     } else if (phase === "waiting") {

@@ -96,11 +96,11 @@ export async function callServer(method, path, body) {
 }
 
 /**
- * Reports whether no server has answered the request that threw error. A reverse proxy's response has no problem details.
+ * Reports whether no server has answered the request that threw error.
  * @param {unknown} error
  */
 export function isUnanswered(error) {
-  return error instanceof TypeError || error instanceof DOMException || (error instanceof RequestError && !isRefusal(error) && !error.problem.detail);
+  return error instanceof TypeError || error instanceof DOMException || (error instanceof RequestError && error.isFromProxy && !isRefusal(error));
 }
 
 /** @param {Session} session */

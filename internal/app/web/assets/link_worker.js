@@ -11,11 +11,11 @@ const pagePaths = ["/", "/console", "/speaker", "/replay"];
 const startPaths = ["/api/meeting", "/api/console/session", "/api/replay"];
 
 /**
- * Reports whether response is a reverse proxy's own. A server's 503 has a retry hint.
+ * Reports whether response is a reverse proxy's own. A server's 429 or 503 has a retry hint.
  * @param {Response} response
  */
 function isProxyFailure({ status, headers }) {
-  return status === 502 || status === 504 || (status === 503 && !headers.has("Retry-After"));
+  return status === 502 || status === 504 || ((status === 429 || status === 503) && !headers.has("Retry-After"));
 }
 
 /**

@@ -6,6 +6,7 @@ import { createWorker, getPeerPath, loadWorker } from "./core_loading.js";
 import { FramePlayer } from "./frame_player.js";
 import { liveText } from "./live_text.js";
 import { hostPeerLinks } from "./peer_links.js";
+import { getClockLeadMs } from "./playback_clock.js";
 import { shuffleServers } from "./regions.js";
 import { acceptServerList, findRetirement } from "./retired_servers.js";
 
@@ -92,7 +93,7 @@ export class PeerSource {
       const handleEvent = (/** @type {import("./peer_worker.js").WorkerEvent} */ data) => {
         if (!this.#worker) return;
         if (data.failure !== undefined) this.#handleFailure(data.failure);
-        if (data.textItem) liveText.addItem(data.textItem);
+        if (data.textItem) liveText.addItem({ ...data.textItem, dueTime: data.textItem.dueTime - getClockLeadMs(Number(data.clockSample)) });
         if (data.status) this.#handleStatus(data.status);
         if (data.status?.state === "refused" && data.status.view.phase !== "ended") reject(new RequestError(403, data.status.refusal, 0));
       };

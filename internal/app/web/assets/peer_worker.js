@@ -2,6 +2,7 @@
 
 import { checkCodecs, FramePlayback } from "./frame_playback.js";
 import { loadModule, startPeer } from "./peer_core.js";
+import { sampleClock } from "./playback_clock.js";
 
 /**
  * @typedef {object} WorkerStart The second message to the worker. The first has the URLs for loadModule, and gets one answer.
@@ -24,6 +25,7 @@ import { loadModule, startPeer } from "./peer_core.js";
  * @typedef {object} WorkerEvent A message from the worker.
  * @property {import("./peer_core.js").PeerStatus} [status]
  * @property {import("./live_text.js").TextItem} [textItem]
+ * @property {import("./playback_clock.js").ClockSample} [clockSample] Comes with textItem.
  * @property {string} [failure] Why the core does not run.
  * @property {boolean} [isDownloadFailure]
  * @property {boolean} [hasScripts] The first message, which precedes any answer.
@@ -60,7 +62,7 @@ async function joinMeeting(module, { playback: playbackInput, ...options }) {
     return startPeer(module, {
       ...options,
       onFrame: (frame) => startNumber === startCount && playback.addFrame(frame),
-      onText: (textItem) => startNumber === startCount && postEvent({ textItem }),
+      onText: (textItem) => startNumber === startCount && postEvent({ textItem, clockSample: sampleClock() }),
       onStatus: (status) => startNumber === startCount && postEvent({ status }),
     });
   };

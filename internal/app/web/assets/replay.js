@@ -3,6 +3,7 @@
 import { formatError, getJSON, isPermanentError, registerLinkWorker, RequestError, retry, sendRequest, sleep, token } from "./api.js";
 import { setText } from "./dom.js";
 import { watchLinkExpiry } from "./link_expiry.js";
+import { moveToServerIfBlocked } from "./local_network.js";
 import { selectRegion, shuffleServers } from "./regions.js";
 import { ReplayPlayer } from "./replay_player.js";
 
@@ -82,6 +83,7 @@ async function startPage(player) {
   registerLinkWorker();
   void watchLinkExpiry(meeting, () => getJSON("/api/replay")); // The next check of the source ends the playback.
   const region = await selectRegion(meeting.regions, meeting.region, true);
+  void moveToServerIfBlocked(Promise.resolve(region));
   await playReplay(player, [...new Set([region, ...meeting.regions].flatMap(shuffleServers))]);
 }
 

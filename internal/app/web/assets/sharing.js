@@ -41,11 +41,11 @@ function loadChoice() {
 }
 
 /**
- * Keeps the limit with which a guest came from another origin's page, unless this origin's choice is "servers only".
+ * Keeps the limit with which the user came from another origin's page, unless this origin's choice is "servers only".
  * @param {string | null} choice Any that the control lacks stops the upload.
  */
 export function restrictStoredSharing(choice) {
-  if (choice && choice !== "unlimited" && loadChoice() !== serverOnlyValue) originStorage.setItem(storageKey, choice in uploadLimits ? choice : "off");
+  if (choice && choice !== "unlimited" && loadChoice() !== serverOnlyValue) originStorage.setItem(storageKey, choice in uploadLimits || choice === serverOnlyValue ? choice : "off");
 }
 
 function isMetered() {

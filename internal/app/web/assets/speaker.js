@@ -1,5 +1,6 @@
 // The speaker page. From a server it runs the speaker program itself, and from the agent it uses the agent's.
 
+import { AgentProgram } from "./agent_program.js";
 import { formatError, linkParameters, requestMeeting, retry, sleep, token } from "./api.js";
 import { Capture, deviceSources } from "./capture.js";
 import { bindButton, bindCopyButton, getElement, ignoreRepeatedClicks, setText, setVisible } from "./dom.js";
@@ -7,6 +8,8 @@ import { findMissingFeature } from "./frame_player.js";
 import { GreenRoom } from "./green_room.js";
 import { openAgent, quotedLink } from "./handoff.js";
 import { watchLinkExpiry } from "./link_expiry.js";
+import { createLocalNetworkHint } from "./local_network.js";
+import { PageProgram } from "./page_program.js";
 import { selectRegion } from "./regions.js";
 import { restrictStoredSharing } from "./sharing.js";
 import { startSleepMeter } from "./sleep_meter.js";
@@ -66,12 +69,15 @@ class SpeakerPage {
   #inset = new Tile();
   #meter;
   #greenRoom;
+  #getNetworkHint;
 
   /**
    * @param {Meeting} meeting
    * @param {Program} program
+   * @param {() => string} getNetworkHint Names a possible cause while no server is connected.
    */
-  constructor(meeting, program) {
+  constructor(meeting, program, getNetworkHint) {
+    this.#getNetworkHint = getNetworkHint;
     this.#meeting = meeting;
     this.#program = program;
     addEventListener("pagehide", () => this.#publishing?.abort());
@@ -237,6 +243,7 @@ class SpeakerPage {
     this.#hasLostShare &&= !this.#capture.tracks.screen;
     rememberJoined(this.#publishing !== undefined, this.#capture.tracks.screen !== undefined);
     const warnings = [this.#publishError, ...this.#program.listWarnings(), ...Object.values(this.#capture.errors)];
+    if (this.#state?.state === "connecting" || this.#state?.state === "reconnecting") warnings.push(this.#getNetworkHint());
     if (this.#hasLostShare && this.#publishing) warnings.push("The reload ended your screen share, so the others no longer see your screen. Select Share screen to go on");
     const isCameraStopped = this.#capture.tracks.camera?.muted || this.#program.isCameraStopped?.();
     if (isCameraStopped) warnings.push("Your camera has stopped, so the others do not see you. Turn it off and on, or select another");
@@ -292,8 +299,8 @@ async function startPage() {
   if (!attendeeToken) offerEncoder(meeting, region);
   const missingFeature = region && findMissingFeature(["WebAssembly", "AudioEncoder", "VideoEncoder"]);
   if (missingFeature) throw new Error(missingFeature);
-  const program = region ? new (await import("./page_program.js")).PageProgram(meeting, await region) : new (await import("./agent_program.js")).AgentProgram(meeting);
-  const page = new SpeakerPage(meeting, program);
+  const program = region ? new PageProgram(meeting, await region) : new AgentProgram(meeting);
+  const page = new SpeakerPage(meeting, program, createLocalNetworkHint(region));
   // The servers end a guest's turn.
   if (!attendeeToken) void expiry.then(() => page.stopBeforeExpiry());
   await page.run();

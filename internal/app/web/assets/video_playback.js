@@ -1,5 +1,7 @@
 // Passes video frames to video_worker.js, and polls the state of its tiles.
 
+import { sampleClock } from "./playback_clock.js";
+
 // These count the polls that the worker has not answered. The failure bounds its queue of frames.
 const stalledPollCount = 5;
 const failedPollCount = 300;
@@ -33,7 +35,7 @@ export class VideoPlayback {
 
   /** @param {import("./frame_playback.js").Frame} frame */
   addFrame(frame) {
-    this.#port.postMessage({ frame }, [frame.data.buffer]);
+    this.#port.postMessage({ frame, clockSample: sampleClock() }, [frame.data.buffer]);
   }
 
   /**
@@ -41,7 +43,7 @@ export class VideoPlayback {
    * @param {import("./video_worker.js").VideoCommand["poll"]} poll
    */
   pollTiles(poll) {
-    this.#port.postMessage({ poll });
+    this.#port.postMessage({ poll, clockSample: sampleClock() });
     if (++this.#unansweredPollCount === failedPollCount) this.#reportFailure(new Error("this browser's video output does not answer"));
   }
 }

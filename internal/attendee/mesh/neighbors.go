@@ -10,9 +10,9 @@ import (
 )
 
 // AcceptConsumer returns the owner of a session that the neighbor with key opens, or session.ErrIgnore
-// if its ticket has not arrived.
+// if its ticket has not arrived, or is for one idle link too many.
 func (mesh *Mesh) AcceptConsumer(key [32]byte) (*Consumer, error) {
-	if _, hasTicket := mesh.consumers.mergeTickets(key); !hasTicket {
+	if held, hasTicket := mesh.consumers.mergeTickets(key); !hasTicket || held.stripes == 0 && !mesh.consumers.hasRoomForIdleLink() {
 		return nil, session.ErrIgnore
 	}
 	return &Consumer{repairCredit: maxRepairCredit}, nil

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/base/clock"
+	"example.com/meshrelay/internal/link/peerlink"
 	"example.com/meshrelay/internal/protocol/media/stripe"
 	"example.com/meshrelay/internal/protocol/wire"
 )
@@ -35,5 +36,26 @@ func TestDataChannelOnALANIsNotReportedWithinAStallOfWiFi(t *testing.T) {
 	table.states[stripe.Fallback].supplier = supplier
 	if delay := silenceTimeout + table.superviseLANFlow(stripe.Fallback); delay <= stallDuration {
 		t.Errorf("the supplier is reported after a silence of %v, expected more than %v", delay, stallDuration)
+	}
+}
+
+func TestLANVideoIsSilentOnlyIfAllOfItsSuppliersAre(t *testing.T) {
+	now, video := clock.Instant(time.Minute), stripe.GetMask(stripe.Fallback)
+	newSupplier := func(isLocal bool, stripes stripe.Mask, silence time.Duration) *Supplier {
+		return &Supplier{isLocal: isLocal, demanded: stripes, Link: peerlink.Link{LastReceive: now.Add(-silence)}}
+	}
+	for name, testCase := range map[string]struct {
+		neighbors []*Supplier
+		isSilent  bool
+	}{
+		"silent supplier":         {[]*Supplier{newSupplier(true, video, time.Second), newSupplier(false, stripe.Manifests, 0)}, true},
+		"working supplier":        {[]*Supplier{newSupplier(true, video, 0)}, false},
+		"video from outside":      {[]*Supplier{newSupplier(true, video, time.Second), newSupplier(false, video, time.Second)}, false},
+		"audio without any video": {[]*Supplier{newSupplier(true, stripe.Manifests, time.Second)}, false},
+	} {
+		suppliers := supplierSet{sharedState: &sharedState{now: now}, uplink: &uplinkState{site: sitePath{roundTrip: time.Millisecond}}, neighbors: testCase.neighbors}
+		if isSilent := suppliers.isLANVideoSilent(); isSilent != testCase.isSilent {
+			t.Errorf("%s: isLANVideoSilent is %t, expected %t", name, isSilent, testCase.isSilent)
+		}
 	}
 }

@@ -1,21 +1,9 @@
 package settings
 
 import (
-	"fmt"
-	"slices"
 	"time"
 
 	"example.com/meshrelay/internal/protocol/media/stripe"
-)
-
-// The values of Mesh.SecondAudio.
-const (
-	// SecondAudioAlways gives every attendee two suppliers of manifests.
-	SecondAudioAlways = "always"
-	// SecondAudioRelays gives two to attendees with many descendants.
-	SecondAudioRelays = "relays"
-	// SecondAudioStandby relies on the server when the only supplier fails.
-	SecondAudioStandby = "standby"
 )
 
 // The values of Mesh.DisabledDefence.
@@ -41,10 +29,6 @@ type Mesh struct {
 	// MainStripeCount of 0, Settings.GetMainStripeCount follows Speaker.Bitrate.
 	MainStripeCount      int `yaml:"main_stripes"`
 	ThumbnailStripeCount int `yaml:"thumbnail_stripes"`
-	// SecondAudio selects who receives audio from two independent suppliers.
-	// SecondAudioAlways gains under 0.01% of audio for 10% more upload, so it suits only lossy links with
-	// upload to spare (journal/decisions/pull-ahead.md).
-	SecondAudio string `yaml:"second_audio"`
 	// LagTarget is the longest predicted time from the server until a supplier has passed a chunk on.
 	// A lower value makes the mesh shallower and costs more seeds.
 	LagTarget time.Duration `yaml:"lag_target"`
@@ -67,8 +51,8 @@ type Egress struct {
 
 func getDefaultMesh() Mesh {
 	return Mesh{
-		ThumbnailStripeCount: 2, SecondAudio: SecondAudioRelays,
-		LagTarget: 110 * time.Millisecond, RescueMargin: 30 * time.Millisecond, MaxFanOut: 24,
+		ThumbnailStripeCount: 2,
+		LagTarget:            110 * time.Millisecond, RescueMargin: 30 * time.Millisecond, MaxFanOut: 24,
 	}
 }
 
@@ -94,17 +78,9 @@ func (settings *Settings) checkMesh() []error {
 	return []error{
 		checkRange("mesh.main_stripes", mesh.MainStripeCount, 0, maxMainStripeCount),
 		checkRange("mesh.thumbnail_stripes", mesh.ThumbnailStripeCount, 1, 5),
-		checkChoice("mesh.second_audio", mesh.SecondAudio, SecondAudioAlways, SecondAudioRelays, SecondAudioStandby),
 		checkRange("mesh.lag_target", mesh.LagTarget, 10*time.Millisecond, 400*time.Millisecond),
 		checkRange("mesh.rescue_margin", mesh.RescueMargin, 0, 400*time.Millisecond),
 		checkRange("mesh.max_fan_out", mesh.MaxFanOut, 0, 64),
 		checkRange("egress.cap", settings.Egress.Cap, 0.01, 100),
 	}
-}
-
-func checkChoice(key, value string, choices ...string) error {
-	if slices.Contains(choices, value) {
-		return nil
-	}
-	return fmt.Errorf("%s is %q, expected one of %q", key, value, choices)
 }

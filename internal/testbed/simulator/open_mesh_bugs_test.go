@@ -62,14 +62,14 @@ func TestAttendeesOnTCPKeepTheirVideoWhenTheirRegionReturns(t *testing.T) {
 	})
 }
 
-// About a tenth of the seeds show it.
+// About a quarter of the seeds show it.
 func TestOfficeWithoutOutsideUDPKeepsAllAudioWhenItsRelayIsLost(t *testing.T) {
 	t.Parallel()
 	bug := knownbug.ExpectFailure(t, "n-office10", `^audio_on_time is (\S+),`).WithMinimum(0.999)
 	for _, testCase := range []struct {
 		seed       uint64
 		relayCount int
-	}{{2, 1}, {22, 1}, {7, 2}, {15, 2}} {
+	}{{2, 1}, {22, 1}, {7, 2}, {15, 2}, {2, 2}, {6, 2}} {
 		t.Run(fmt.Sprintf("%+v", testCase), func(t *testing.T) {
 			t.Parallel()
 			source := loadRelayedOffice(t, scenario.NATUDPBlocked, testCase.relayCount > 1, testCase.relayCount)

@@ -28,10 +28,9 @@ func addPageStalls(options *simulator.Options, start, end time.Duration) {
 	}
 }
 
-// A stalled relay interrupts its subtree, and the floor pays for only a part of those rescues.
+// A stalled relay interrupts its subtree. The floor pays for only a part of those rescues, so neighbors must supply the rest.
 func TestRunningPagesHaveAudioWhileOthersStallAtGoLive(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.ExpectFailure(t, "n-golive1", `^audio_on_time from 1 s after Go live is (\S+),`).WithMinimum(0.7)
 	source := parseScenario(t, `warmup: 14s
 duration: 4s
 go_live_at: 0s
@@ -45,7 +44,7 @@ access_classes:
 	options := newOptions(source)
 	addPageStalls(&options, source.Warmup-2*time.Second, source.Warmup+source.Duration)
 	result := runSimulation(t, options).Result
-	checkAtLeast(bug, "audio_on_time from 1 s after Go live", getMeanOfEast(result, 1, 4, getAudioShare), 0.9)
+	checkAtLeast(t, "audio_on_time from 1 s after Go live", getMeanOfEast(result, 1, 4, getAudioShare), 0.9)
 }
 
 // Only the floor pays for handshakes and admissions until the first cohort's credit counts.

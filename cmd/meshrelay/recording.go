@@ -10,12 +10,13 @@ import (
 )
 
 type recordingCommand struct {
-	Export  recordingExportCommand  `cmd:"" help:"Write what was on air: each speaker's tracks and the programme. Exits with 0 if complete, 3 if unverified and 1 if incomplete."`
-	Backup  recordingBackupCommand  `cmd:"" help:"Copy one server's data directory, and check the copy. Exits like export."`
-	Restore recordingRestoreCommand `cmd:"" help:"Fill a stopped server's empty data directory from a backup. Exits like export."`
-	Delete  recordingDeleteCommand  `cmd:"" help:"Delete a meeting's recording and attendance report from all servers. The meeting cannot run again."`
-	Clear   recordingClearCommand   `cmd:"" help:"Remove the sound check of a meeting that has yet to go live. Later media is recorded."`
-	Adopt   recordingAdoptCommand   `cmd:"" help:"Let a server use a data directory that it refuses as another deployment's."`
+	Export     recordingExportCommand     `cmd:"" help:"Write what was on air: each speaker's tracks and the programme. Exits with 0 if complete, 3 if unverified and 1 if incomplete."`
+	AcceptLoss recordingAcceptLossCommand `cmd:"" help:"Let a recording count as complete although a speaker crashed or left on air. The speaker is not removed."`
+	Backup     recordingBackupCommand     `cmd:"" help:"Copy one server's data directory, and check the copy. Exits like export."`
+	Restore    recordingRestoreCommand    `cmd:"" help:"Fill a stopped server's empty data directory from a backup. Exits like export."`
+	Delete     recordingDeleteCommand     `cmd:"" help:"Delete a meeting's recording and attendance report from all servers. The meeting cannot run again."`
+	Clear      recordingClearCommand      `cmd:"" help:"Remove the sound check of a meeting that has yet to go live. Later media is recorded."`
+	Adopt      recordingAdoptCommand      `cmd:"" help:"Let a server use a data directory that it refuses as another deployment's."`
 }
 
 // resolveSources returns the deployment's servers, and the meeting of the link.

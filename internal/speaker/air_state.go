@@ -7,32 +7,56 @@ import (
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/recording"
+	"example.com/meshrelay/internal/recording/spool"
 )
 
-// getAirState tells whether a frame that is captured now can be on air.
+// getInput is spool.Config.GetInput.
+func (speaker *Speaker) getInput(now clock.Instant) spool.Input {
+	input := spool.Input{
+		Epoch: cmp.Or(speaker.epoch, speaker.offlineEpoch, speaker.epochLinks.standbyEpoch), State: speaker.getAirState(),
+		HasSource: !speaker.isIdle, Timestamp: speaker.getTimestamp(now), ControlVersion: speaker.stage.version,
+	}
+	if input.EndTimestamp = input.Timestamp; input.State == recording.AirOpen {
+		input.EndTimestamp = speaker.getTimestamp(speaker.getInputEnd())
+	}
+	return input
+}
+
+func (speaker *Speaker) getTimestamp(instant clock.Instant) uint32 {
+	return uint32(max(instant.Sub(speaker.originTime), 0) / media.TimestampUnit)
+}
+
+// getAirState tells whether a frame that has yet to reach the spool can be on air.
 func (speaker *Speaker) getAirState() recording.AirState {
 	switch state := speaker.stage.state; {
-	case speaker.isEncoderBehindAirEnd():
+	case speaker.isEncoderBehindAirEnd() || len(speaker.heldFrames) > 0 && speaker.limitGuestMark(media.OnAir) == media.OnAir:
 		return recording.AirOpen
 	case state.Phase == control.Ended:
 		return recording.AirEnded
-	case speaker.isIdle || speaker.isSuperseded || speaker.stage.isKnown && state.GetMark(media.MainVideo) != media.OnAir:
-		return recording.AirPaused
+	case speaker.stage.isKnown && state.GetMark(media.MainVideo) != media.OnAir:
+		return recording.AirOff
+	case speaker.isIdle || speaker.isSuperseded || speaker.limitGuestMark(media.OnAir) != media.OnAir:
+		return recording.AirIdle
 	}
 	return recording.AirOpen
+}
+
+// getInputEnd returns the capture time before which the source has delivered all its frames, and the spool has them.
+func (speaker *Speaker) getInputEnd() clock.Instant {
+	if len(speaker.heldFrames) > 0 {
+		return getUndelayedTime(&speaker.heldFrames[0].Frame)
+	}
+	return speaker.getDeliveredTime()
+}
+
+func (speaker *Speaker) getDeliveredTime() clock.Instant {
+	audio, video := &speaker.streams[media.Audio], &speaker.streams[media.MainVideo]
+	return min(max(audio.captureTime, video.captureTime), max(audio.convertedTime, video.convertedTime))
 }
 
 // isEncoderBehindAirEnd reports whether a connected encoder or its transcoder can still have a backlog from the last time on air.
 func (speaker *Speaker) isEncoderBehindAirEnd() bool {
 	periods, audio, video := speaker.stage.onAirPeriods[media.MainVideo], &speaker.streams[media.Audio], &speaker.streams[media.MainVideo]
 	return !speaker.isIdle && !speaker.isSuperseded && (audio.isFromEncoder || video.isFromEncoder) && len(periods) > 0 &&
-		min(max(audio.captureTime, video.captureTime), max(audio.convertedTime, video.convertedTime)) < periods[len(periods)-1].end
-}
-
-// getBacklogEpoch is spool.Config.GetBacklogEpoch.
-func (speaker *Speaker) getBacklogEpoch() media.Epoch {
-	if periods := speaker.stage.onAirPeriods[media.MainVideo]; !speaker.isEncoderBehindAirEnd() || periods[len(periods)-1].end == clock.Never {
-		return 0
-	}
-	return cmp.Or(speaker.epoch, speaker.offlineEpoch)
+		speaker.getDeliveredTime() < periods[len(periods)-1].end
 }

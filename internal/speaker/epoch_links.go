@@ -46,8 +46,8 @@ func (speaker *Speaker) getEpochState() epochlog.State {
 func (speaker *Speaker) updateEpochLinks(now clock.Instant) {
 	state := &speaker.epochLinks
 	canJoin := !speaker.isMonitor && speaker.stage.state.Phase != control.Ended
-	// After the end, one epoch dates the earlier starts and shows the contact, which proves nothing before the spool is read.
-	followsEarlierStart := !state.hasHadStandbyEpoch && speaker.spool.HasReadEarlierFiles() && (state.log.GetPreviousEpoch() != 0 || speaker.config.HasEarlierLoss)
+	// After the end, one epoch dates the earlier starts and closes the last period on air.
+	followsEarlierStart := !state.hasHadStandbyEpoch && (state.log.GetPreviousEpoch() != 0 || speaker.config.HasEarlierLoss)
 	if !speaker.isStandingBy() {
 		state.standbyEpoch = 0
 	} else if state.log.NeedsEpoch() || (canJoin || followsEarlierStart) && state.standbyEpoch == 0 {

@@ -58,7 +58,7 @@ func (speaker *Speaker) PublishFrame(now clock.Instant, frame media.Frame) error
 	}
 	frame.LiveDelay = min(frame.LiveDelay, maxFrameDelay)
 	speaker.recordStall(now, &frame)
-	bodies, err := media.SplitFrame(frame, uint32(max(frame.CaptureTime.Sub(speaker.originTime), 0)/media.TimestampUnit))
+	bodies, err := media.SplitFrame(frame, speaker.getTimestamp(frame.CaptureTime))
 	if err != nil {
 		return err
 	}

@@ -170,10 +170,13 @@ func New(now clock.Instant, env node.Environment, config Config) *Speaker {
 		speaker.streams[kind].limit = ratelimit.New(now, bitrate, burstBytes, burstBytes)
 	}
 	spoolConfig := spool.Config{Meeting: claims.Meeting, Speaker: claims.Speaker, Send: speaker.sendRecordingMessage, HasEarlierLoss: config.HasEarlierLoss}
-	spoolConfig.IsUplinkNarrow, spoolConfig.GetAirState = speaker.uplink.isNarrow, speaker.getAirState
-	spoolConfig.GetBacklogEpoch = speaker.getBacklogEpoch
-	spoolConfig.GetPreviousEpoch = func() media.Epoch { return speaker.epochLinks.log.GetPreviousEpoch() }
-	spoolConfig.IsOwnEpoch = func(epoch media.Epoch) bool { return speaker.epochLinks.log.HasEpoch(epoch) }
+	spoolConfig.IsUplinkNarrow = speaker.uplink.isNarrow
+	if !speaker.isMonitor {
+		spoolConfig.GetInput = speaker.getInput
+		spoolConfig.GetPreviousEpoch = func() (media.Epoch, bool) {
+			return speaker.epochLinks.log.GetPreviousEpoch(), speaker.epochLinks.log.IsLoaded()
+		}
+	}
 	spoolConfig.IsLiveWaiting = func() bool {
 		// Only live chunks update the window's loss share, so it is out of date once video has stopped.
 		hasVideo := speaker.getActiveKinds(speaker.nextTickTime) != 0

@@ -28,3 +28,5 @@ One history still gives a false 0: the first connection lasts under two round tr
 
 **Rerun.** The load script's exports, backups and restores exit with 0. Three of four runs passed. The fourth lacked one confirmed caption, and its data was not kept. With seven times as many commands, eight posts were omitted, each after a mute or a move
 backstage that its server did not have yet. The manual states that omission, and the script does not excuse it.
+
+**Closed** by [Closing records](../decisions/closing-records.md): the status stays 3 for the reason above, and the loss can be accepted without removing the person.

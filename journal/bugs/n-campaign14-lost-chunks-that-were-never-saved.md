@@ -10,3 +10,5 @@ A ledger does not know whether a second server had a chunk, so the files equal t
 **Why they stay.** In both, data is really gone, and only the lost bytes tell that the export does not need it. Excusing lost chunks by the control log alone was tried for [n-outage6](n-outage6-saving-in-further-outage-seeds.md), and gave a false 0. It would not apply to the second seed.
 
 **Tests,** both marked: `TestExportIsCompleteWithoutChunksThatOneServerHadAcknowledged` and `TestExportIsCompleteWithoutMarkedChunksOfADamagedSpool`.
+
+**Fixed** by [Closing records](../decisions/closing-records.md). A record lists exactly the on-air chunks, so it tells what the lost bytes did. The loss of a saved chunk that was off air is now a warning too.

@@ -11,3 +11,5 @@ The same holds for a speaker of a `start_live` meeting who never connects, and w
 That is plain use, and the operator would have to remove such speakers after most meetings, which accepts the same loss unseen. The change was dropped.
 
 **Open.** The media is saved at the speaker's next connection, and a later export has it. `TestExportTellsWhetherASpeakerWhoLeftOnAirPublishedOffline` has both cases, and the second is marked.
+
+**Later.** [Closing records](../decisions/closing-records.md) took the dropped attempt, with a way to accept the loss. What remains is a program that no record names: `TestExportWaitsForAProgramThatNoRecordNames` is marked.

@@ -15,3 +15,6 @@ A tester (a model) of that change restored one server and started the others emp
 
 **Open.** A region that loses all its disks and starts empty has no such record, and still signs. So can empty servers beside one restored server, if the meeting has ended before they start. So does one that gets another region's seal over 0.5 s before the installation's log.
 `TestExportIsNotCompleteWithoutTheTurnOfARegionThatStartedEmpty` is marked. Empty disks look like a region that was down for the whole meeting, and refusing to seal for that would leave every such export unverified.
+
+**Later.** [Closing records](../decisions/closing-records.md) reveal the lost turn if any log has that time on air, or that computer connects again (`TestSpeakersRecordRevealsTheTurnOfARegionThatStartedEmpty`).
+In the marked test the region also loses the command, and the speaker returns with an empty disk. No byte that survives differs from a meeting without that turn, so it cannot pass.

@@ -7,3 +7,6 @@
 **Cause.** The restored server passes its mark to its siblings, as it does for a meeting that its backup names. It cannot tell intact siblings from ones that started empty.
 
 **Open.** The fix stays, since the false 0 that it removes is worse. No test is marked. The manual says to start a single server empty.
+
+**Fixed** later. A sibling can tell: it had a whole listing of that server, and then saw it restart with the mark. It keeps its own state, and tells the restored server to drop the mark. A second restored
+server, or a sibling that has itself just started, still spreads it. `TestRestoreOfOneServerBesideRunningSiblingsKeepsTheExportComplete` has both.

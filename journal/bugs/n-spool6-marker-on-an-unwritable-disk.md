@@ -20,3 +20,5 @@ with which the next start withdraws that report. Without the condition, a browse
 
 **Why the rest has no exact rule.** Take a speaker who loses the network and every writable path at time T. In one history it crashes at T, and in the other 5 s later. No packet and no byte differs, and the first export is whole.
 A marker from the start that a clean exit removes is in both, and would give 3 after every crash. `TestCrashAfterAnOfflineTurnOnADiskThatTakesNoFileKeepsTheExportUnverified` is marked.
+
+**Fixed** by [Closing records](../decisions/closing-records.md): every crash on air gives 3.

@@ -21,3 +21,5 @@ export expects those chunks. The servers decide, so a stale file is harmless. Th
 **What remains.** The file is up to 0.5 s behind, and first written after up to 1 s. If it is removed with the chunks, the disk equals that of a speaker who captured nothing. `TestSpoolThatIsDeletedWithItsMarkFileKeepsTheExportUnverified` is marked.
 
 **Test.** `TestTruncatedSpoolDoesNotShortenAReportedTurn`, `TestEmptiedSpoolOfAnOfflineTurnKeepsTheExportUnverified`, `TestDamagedSpoolOfUnsavedMediaKeepsTheExportUnverified` and `TestMarkFileExistsOnlyWhileMediaStaysUnsaved`.
+
+**Fixed** by [Closing records](../decisions/closing-records.md), which replace the mark file.

@@ -182,7 +182,7 @@ func (archive *Archive) ReadChunks(ctx context.Context, visit func(chunk media.C
 			return Report{}, err
 		}
 	}
-	return archive.buildReport(), nil
+	return archive.buildReport(nil), nil
 }
 
 func (archive *Archive) readSource(ctx context.Context, state *sourceState, visit func(chunk media.Chunk) error) error {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"example.com/meshrelay/internal/protocol/control"
+	"example.com/meshrelay/internal/recording"
 	"example.com/meshrelay/internal/recording/history"
 	"example.com/meshrelay/internal/recording/ranges"
 )
@@ -14,33 +15,40 @@ func (job *directoryCopy) checkSpeakers(meeting *copiedMeeting, name string, fil
 	seal := meeting.ledger.Seal
 	rule := meeting.collector.NewRule(history.ControlLog{
 		Entries: file.Entries, StartsLive: file.StartsLive, HasStartedLive: file.HasStartedLive,
-		Meeting: name, RecordedEnds: selectRecordedEnds(job.installation.Entries, name),
+		Meeting: name, RecordedEnds: selectMeetingEntries(job.installation.Entries, control.RecordEnd, name),
 	})
-	received = received.GetUnion(meeting.extent.AddClosingReports(seal.Reports)) // The region that has a report checks its chunks.
-	unfinished := slices.DeleteFunc(rule.FindUnfinishedSources(&meeting.extent, received, awaitedMarks(seal)), meeting.hasLeftRegion)
-	removals := findLaterRemovals(file.Entries, job.removalEntries)
-	job.verdict.addUnfinishedSources(name, file.Entries, removals, unfinished)
-
-	// Only the regions to which a speaker has connected note its clock.
-	isOfOtherRegion := func(subject string) bool {
-		sources := rule.ListConnectedSources(subject)
-		if len(sources) == 0 {
-			return slices.ContainsFunc(file.Entries, func(entry control.Entry) bool { return entry.Kind == control.NameSpeaker && entry.Subject == subject })
+	ownRecords := slices.Clone(meeting.extent.GetClosingRecords())
+	meeting.extent.AddClosingRecords(seal.Closings)
+	received = received.GetUnion(meeting.extent.AddVersion2Reports(seal.Reports)) // The region that has a report checks its chunks.
+	gaps := rule.FindGaps(history.Evidence{
+		Extent: &meeting.extent, Held: received, HasDeletedHistory: slices.ContainsFunc(meeting.tombstone.Chunks, isHistory), Restored: awaitedMarks(seal),
+	})
+	// A region judges the speakers whom it has recorded, or whom none has. It has the clocks only of the epochs that it has seen.
+	isOfOtherRegion := func(gap history.Gap) bool {
+		speaker, connected := gap.Source.Speaker, rule.ListConnectedSources(gap.Person.Subject)
+		_, isOwnRecord := ownRecords.FindRecord(speaker, gap.Source.Epoch)
+		_, isForeignRecord := seal.Closings.FindRecord(speaker, gap.Source.Epoch)
+		isUnseen := func(record recording.ClosingRecord) bool {
+			return record.Speaker == speaker && !slices.Contains(connected, history.Source{Speaker: speaker, Epoch: record.Epoch})
 		}
-		return slices.ContainsFunc(seal.Chunks.GetDifference(seal.GetRegionChunks(job.region)), func(part ranges.Range) bool {
-			return rule.GetPerson(history.GetSource(part.Stream)).Subject == subject
-		})
+		switch {
+		case !seal.HasOtherRegion(job.region, speaker):
+			return gap.Cause == history.NoFinalRecord && speaker != 0 && len(connected) == 0
+		case len(seal.ListRecordingRegions(speaker)) == 1:
+			return true
+		case gap.Cause == history.NoFinalRecord:
+			return len(ownRecords) == 0 || slices.ContainsFunc(seal.Closings, isUnseen)
+		case !isOwnRecord && !isForeignRecord:
+			return meeting.hasLeftRegion(gap.Source)
+		}
+		return !isOwnRecord
 	}
-	absent := rule.FindAbsentSpeakers(&meeting.extent, slices.ContainsFunc(meeting.tombstone.Chunks, isHistory), awaitedMarks(seal))
-	absent = slices.DeleteFunc(absent, isOfOtherRegion)
-	job.verdict.addAbsentSpeakers(name, removals, slices.Clone(absent))
-	if job.IsRestore {
-		markAwaitedSpeakers(&meeting.ledger.Seal, unfinished, absent)
-	}
+	accepted := acceptances{entries: job.installation.Entries, removals: findLaterRemovals(file.Entries, job.removalEntries)}
+	job.verdict.addGaps(name, slices.DeleteFunc(gaps, isOfOtherRegion), accepted)
 }
 
 // hasLeftRegion reports whether another region has recorded a later part of each stream of source that the copy has.
-// That region has the source's later reports, so its backup tells whether the source has finished.
+// In a release without closing records, that region has the source's later reports, so its backup tells whether the source has finished.
 func (meeting *copiedMeeting) hasLeftRegion(source history.Source) bool {
 	prefixes := slices.DeleteFunc(meeting.chunks.GetPrefixes(), func(prefix ranges.Range) bool { return history.GetSource(prefix.Stream) != source })
 	sealedPrefixes := meeting.ledger.Seal.Chunks.GetPrefixes()

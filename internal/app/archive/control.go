@@ -110,9 +110,14 @@ func (archive *Archive) ReadControlLogs(ctx context.Context) (logs []ControlLog)
 	return logs
 }
 
-func readRecordedEnds(files fs.FS, meeting string) ListedControl {
-	data, _ := fs.ReadFile(files, control.InstallationFileName) // Without these entries, an export withholds what they would date.
-	return ListedControl{File: control.EncodeFile(control.File{Entries: selectRecordedEnds(ListedControl{File: data}.getEntries(), meeting)})}
+// readMeetingEntries returns the entries of meeting in the installation's log that an export needs.
+func readMeetingEntries(files fs.FS, meeting string) (recordedEnds, acceptedLosses ListedControl) {
+	data, _ := fs.ReadFile(files, control.InstallationFileName) // Without these entries, an export withholds what they would date, or is unverified.
+	entries := ListedControl{File: data}.getEntries()
+	listKind := func(kind control.ActionKind) ListedControl {
+		return ListedControl{File: control.EncodeFile(control.File{Entries: selectMeetingEntries(entries, kind, meeting)})}
+	}
+	return listKind(control.RecordEnd), listKind(control.AcceptLoss)
 }
 
 // ReadTitle returns the title of meeting in the installation's log of the data directory files, or "".
@@ -124,8 +129,8 @@ func ReadTitle(files fs.FS, meeting string) string {
 	return state.Title
 }
 
-func selectRecordedEnds(entries []control.Entry, meeting string) []control.Entry {
-	return slices.DeleteFunc(slices.Clone(entries), func(entry control.Entry) bool { return entry.Kind != control.RecordEnd || entry.Meeting != meeting })
+func selectMeetingEntries(entries []control.Entry, kind control.ActionKind, meeting string) []control.Entry {
+	return slices.DeleteFunc(slices.Clone(entries), func(entry control.Entry) bool { return entry.Kind != kind || entry.Meeting != meeting })
 }
 
 // GetRecordedEnds returns the meeting's name, and its distinct RecordEnd entries on all sources.

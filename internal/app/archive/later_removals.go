@@ -7,8 +7,8 @@ import (
 	"example.com/meshrelay/internal/protocol/control"
 )
 
-// laterRemovals has the pseudonyms of a meeting's speakers whom a producer has removed from a later meeting. The log of an earlier
-// meeting takes no command, so that removal is how a producer accepts that they resend nothing.
+// laterRemovals has the pseudonyms of a meeting's speakers whom a producer has removed from a later meeting. Releases without
+// control.AcceptLoss accepted a loss in that way.
 type laterRemovals []string
 
 func (removals laterRemovals) hasSubject(subject string) bool {
@@ -46,11 +46,4 @@ func readRemovalEntries(files fs.FS, excludedMeeting string) (entries []control.
 
 func selectRemovalEntries(entries []control.Entry) []control.Entry {
 	return slices.DeleteFunc(slices.Clone(entries), func(entry control.Entry) bool { return entry.Kind != control.RevokeSubject || entry.IsReturn })
-}
-
-func (archive *Archive) getLaterRemovals() (removals laterRemovals) {
-	for _, state := range archive.sources {
-		removals = append(removals, state.listing.LaterRemovals...)
-	}
-	return removals
 }

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/recording/history"
 	"example.com/meshrelay/internal/recording/ranges"
@@ -15,7 +14,7 @@ import (
 type Status string
 
 const (
-	// Complete means that every region has sealed the meeting, every speaker has closed its epochs, and nothing is missing.
+	// Complete means that every region has sealed the meeting, every period on air has a closing record or an accepted loss, and nothing is missing.
 	Complete Status = "complete"
 	// Unverified means that no saved chunk is known to be missing, and the sources do not prove completeness.
 	Unverified Status = "unverified"
@@ -28,17 +27,17 @@ type Verdict struct {
 	Status Status `json:"status"`
 	// Problems explains a Status other than Complete, and has the warnings.
 	Problems []string `json:"problems"`
-	// failureCount is the number of Problems that are no warnings. unfinishedSources has the source of each that names one.
-	failureCount      int
-	unfinishedSources []history.Source
+	// failureCount is the number of Problems that are no warnings. gaps has the gap of each that names one.
+	failureCount int
+	gaps         []history.Gap
 }
 
-// GetAwaitedSources returns the unfinished sources if Status would be Complete without them, and otherwise nil.
-func (verdict *Verdict) GetAwaitedSources() []history.Source {
-	if verdict.failureCount > len(verdict.unfinishedSources) {
+// GetSoleGaps returns the speakers' gaps if Status would be Complete without them, and otherwise nil.
+func (verdict *Verdict) GetSoleGaps() []history.Gap {
+	if verdict.failureCount > len(verdict.gaps) {
 		return nil
 	}
-	return verdict.unfinishedSources
+	return verdict.gaps
 }
 
 // AddProblem adds a line to Problems, and lowers Status to status. A warning has the status Complete.
@@ -81,6 +80,8 @@ type Report struct {
 	GapChunkCount uint64 `json:"gap_chunk_count"`
 	// Missing has the chunks that were sealed or acknowledged, and that no source could supply.
 	Missing []MissingChunks `json:"missing"`
+	// AcceptedLosses has the speakers whose media can be absent without lowering Status.
+	AcceptedLosses []AcceptedLoss `json:"accepted_losses"`
 	// HasWholeSeal is true if every region has sealed the meeting, and no sealed chunk is missing.
 	HasWholeSeal bool `json:"-"`
 }
@@ -122,8 +123,9 @@ func listMissingChunks(missing ranges.Set) []MissingChunks {
 
 func isHistory(part ranges.Range) bool { return history.IsHistoryStream(part.Stream) }
 
-func (archive *Archive) buildReport() Report {
-	report := Report{Verdict: Verdict{Status: Complete, Problems: []string{}}}
+// buildReport accepts the absence of the chunks that rule, which may be nil, proves off air.
+func (archive *Archive) buildReport(rule *history.Rule) Report {
+	report := Report{Verdict: Verdict{Status: Complete, Problems: []string{}}, AcceptedLosses: []AcceptedLoss{}}
 	for _, state := range archive.sources {
 		for _, err := range []error{state.listError, state.readError, state.damage} {
 			if err != nil {
@@ -135,6 +137,9 @@ func (archive *Archive) buildReport() Report {
 	unneeded := absent.GetIntersection(archive.extent.GetChunksAfterEnd())
 	if !slices.ContainsFunc(archive.GetRegions(), func(region segment.RegionNames) bool { return !archive.seal.HasRegion(region.Name) }) {
 		unneeded.AddSet(absent.GetDifference(archive.seal.Chunks))
+	}
+	if rule != nil {
+		unneeded.AddSet(rule.SelectOffAirChunks(&archive.extent, absent))
 	}
 	if len(unneeded) > 0 {
 		report.AddProblem(Complete, "the sources lack %d off-air chunks or notes of the servers; no on-air media is among them", unneeded.GetCounterCount())
@@ -184,43 +189,6 @@ func (archive *Archive) hasUnreadableSegments(region int) bool {
 		return state.listError != nil || state.listing.Identity.Region != region
 	})
 	return len(states) > 0 && !slices.ContainsFunc(states, func(state *sourceState) bool { return !state.hasUnknownSegment })
-}
-
-func (archive *Archive) isOver(report *Report) bool {
-	return report.HasWholeSeal || slices.ContainsFunc(archive.sources, func(state *sourceState) bool { return state.listing.Control.hasEnded() })
-}
-
-// ReportSpeakers adds to report, the result of ReadChunks, the unfinished speakers, and those whom rule has on air without a closing
-// record. It omits the speakers of a meeting that is neither ended nor sealed, who are expected to be on air.
-func (archive *Archive) ReportSpeakers(report *Report, rule *history.Rule) {
-	if archive.isOver(report) {
-		received := archive.visited.GetUnion(archive.deleted).GetUnion(archive.getExpectedChunks())
-		report.addUnfinishedSources(archive.meeting, archive.listEntries(), archive.getLaterRemovals(), rule.FindUnfinishedSources(&archive.extent, received, awaitedMarks(archive.seal)))
-		absent := rule.FindAbsentSpeakers(&archive.extent, slices.ContainsFunc(archive.deleted, isHistory), awaitedMarks(archive.seal))
-		report.addAbsentSpeakers(archive.meeting, archive.getLaterRemovals(), absent)
-	}
-}
-
-func (verdict *Verdict) addAbsentSpeakers(meeting string, removals laterRemovals, subjects []string) {
-	for _, subject := range slices.DeleteFunc(subjects, removals.hasSubject) {
-		verdict.AddProblem(Unverified, "speaker %q was on air in meeting %s without media or a connection at the end of that time, "+
-			"and can have captured it offline; "+
-			"reconnect that speaker's computer, which resends it, or remove that speaker, and then repeat the command", subject, meeting)
-	}
-}
-
-// addUnfinishedSources makes verdict Unverified for each of sources, unless entries or removals has the removal of its speaker, from whom
-// servers accept no resend.
-func (verdict *Verdict) addUnfinishedSources(meeting string, entries []control.Entry, removals laterRemovals, sources []history.Source) {
-	snapshot := control.NewLog(entries...).GetSnapshot(meeting, false, nil)
-	for _, source := range sources {
-		if speaker := snapshot.GetSpeakerAt(source.Speaker, source.Epoch); !snapshot.IsRemoved(speaker.Subject) && !removals.hasSubject(speaker.Subject) {
-			verdict.unfinishedSources = append(verdict.unfinishedSources, source)
-			verdict.AddProblem(Unverified, "speaker %d in epoch %016x of meeting %s was on air or had unsent media at its last contact; "+
-				"reconnect the computer of %q, which resends it, or remove that speaker, and then repeat the command",
-				source.Speaker, uint64(source.Epoch), meeting, speaker.Name)
-		}
-	}
 }
 
 // getServerState returns the best state among the sources of one server.

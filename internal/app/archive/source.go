@@ -38,6 +38,8 @@ type Listing struct {
 	IsTextStale bool `json:"is_text_stale,omitempty"`
 	// RecordedEnds has only the meeting's RecordEnd entries of the installation's log.
 	RecordedEnds ListedControl `json:"recorded_ends"`
+	// AcceptedLosses likewise has its AcceptLoss entries.
+	AcceptedLosses ListedControl `json:"accepted_losses"`
 	// LaterRemovals has the pseudonyms of the meeting's speakers who were removed from a later meeting.
 	LaterRemovals []string `json:"later_removals,omitempty"`
 }
@@ -113,8 +115,9 @@ func listSegments(files fs.FS, meeting string) (Listing, error) {
 		return Listing{}, fmt.Errorf("list recording files: %w", err)
 	}
 	tombstone := readTombstone(files, meeting)
-	listing := Listing{Control: readControlFile(files, meeting), RecordedEnds: readRecordedEnds(files, meeting), IsDeleted: tombstone.Scope == segment.WholeMeeting,
+	listing := Listing{Control: readControlFile(files, meeting), IsDeleted: tombstone.Scope == segment.WholeMeeting,
 		HasTombstone: tombstone.Scope != segment.NoDeletion, Inventory: store.Inventory{Deleted: tombstone.Chunks}, HasText: hasTextLog(files, meeting)}
+	listing.RecordedEnds, listing.AcceptedLosses = readMeetingEntries(files, meeting)
 	listing.SealsText = textlog.IsSealingDirectory(files) && (listing.HasText || !listing.Control.predatesText())
 	listing.WasTextSealed = textlog.HasSealMarker(files, meeting)
 	listing.LaterRemovals = findLaterRemovals(listing.Control.getEntries(), readRemovalEntries(files, meeting))

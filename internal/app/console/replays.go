@@ -52,15 +52,19 @@ var replayProcedure = procedure[control.ReplayState, replay.CopyStatus]{
 	},
 }
 
+// requireOwnMeeting refuses a producer of another meeting than the path names.
+func requireOwnMeeting(handle endpoint) endpoint {
+	return func(writer http.ResponseWriter, request *http.Request, claims auth.Claims) error {
+		if name := request.PathValue("name"); claims.Role == auth.Producer && claims.Meeting != name {
+			return httpapi.NewProblem(http.StatusForbidden, "meeting is %q, expected the producer's own meeting %q", name, claims.Meeting)
+		}
+		return handle(writer, request, claims)
+	}
+}
+
 func (console *Console) mountReplayRoutes(mux *http.ServeMux) {
 	mountRoute := func(method, path string, handle endpoint) {
-		console.mountEndpoint(mux, method, "replays/{name}"+path, []auth.Role{auth.Producer, auth.Operator},
-			func(writer http.ResponseWriter, request *http.Request, claims auth.Claims) error {
-				if name := request.PathValue("name"); claims.Role == auth.Producer && claims.Meeting != name {
-					return httpapi.NewProblem(http.StatusForbidden, "meeting is %q, expected the producer's own meeting %q", name, claims.Meeting)
-				}
-				return handle(writer, request, claims)
-			})
+		console.mountEndpoint(mux, method, "replays/{name}"+path, []auth.Role{auth.Producer, auth.Operator}, requireOwnMeeting(handle))
 	}
 	mountRoute(http.MethodGet, "", console.serveReplayStatus)
 	mountRoute(http.MethodPost, "", console.serveMeetingCommand(requireListed(console.preparePublication)))

@@ -61,6 +61,7 @@ func (console *Console) Mount(mux *http.ServeMux) {
 	}
 	console.mountMeetingRoutes(mux)
 	console.mountReplayRoutes(mux)
+	console.mountLossRoute(mux)
 	mux.Handle("POST /api/rehearsal/join", httpapi.HandlerFunc(console.admitAgent))
 	statusProcedure.mountHandler(console, mux)
 	headersProcedure.mountHandler(console, mux)

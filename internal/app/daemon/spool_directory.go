@@ -84,8 +84,8 @@ func moveSpoolFiles(source, target string) error {
 	}
 	defer targetLock.Release()
 	epochLogs, _ := fs.Glob(os.DirFS(source), epochlog.FileNamePrefix+"*") // Only a malformed pattern is an error.
-	markFiles, _ := fs.Glob(os.DirFS(source), spool.MarkFileNamePrefix+"*")
-	names := slices.Concat(listSpoolFiles(source), epochLogs, markFiles)
+	closingFiles, _ := fs.Glob(os.DirFS(source), spool.ClosingFileNamePrefix+"*")
+	names := slices.Concat(listSpoolFiles(source), epochLogs, closingFiles)
 	for _, name := range names {
 		data, err := os.ReadFile(filepath.Join(source, name))
 		if err != nil {

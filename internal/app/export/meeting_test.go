@@ -17,6 +17,7 @@ import (
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/recording"
 	"example.com/meshrelay/internal/recording/history"
 	"example.com/meshrelay/internal/recording/ranges"
 	"example.com/meshrelay/internal/recording/segment"
@@ -82,6 +83,8 @@ type directoryWriter struct {
 	delayed    []media.Chunk
 	chunkCount uint64
 	notes      ranges.Set
+	// closings has the on-air chunks of each source. openArchive notes them.
+	closings recording.ClosingRecords
 }
 
 func newDirectoryWriter(tb testing.TB, observers ...observer) *directoryWriter {
@@ -121,6 +124,10 @@ func (writer *directoryWriter) addFrame(trueTime time.Duration, live history.Liv
 		}
 		chunk := media.Chunk{Stream: live.Stream, Counter: writer.counters[live.Stream], Body: body}
 		writer.counters[live.Stream]++
+		writer.closings.MergeRecord(recording.ClosingRecord{Speaker: live.Stream.Speaker, Epoch: live.Stream.Epoch, Version: 1, State: recording.AirEnded})
+		if index, _ := writer.closings.FindRecord(live.Stream.Speaker, live.Stream.Epoch); live.IsOnAir {
+			writer.closings[index].AddChunk(chunk.Stream, chunk.Counter)
+		}
 		if writer.chunkCount++; writer.chunkCount%499 == 0 {
 			writer.delayed = append(writer.delayed, chunk)
 		} else {
@@ -152,15 +159,20 @@ func (writer *directoryWriter) flushNotes(trueTime time.Duration) {
 
 func (writer *directoryWriter) openArchive() *archive.Archive {
 	writer.tb.Helper()
+	recorder := history.NewRecorder(0, media.Epoch(len(writer.observers)+1))
+	for _, record := range writer.closings {
+		recorder.NoteClosingRecord(0, record, nil, nil)
+	}
+	recorder.FlushNotes(0, time.Time{}, nil, writer.storeChunk)
 	if len(writer.data) > 0 {
 		writer.flushSegment()
 	}
 	ledger := segment.EncodeLedger(segment.Ledger{Seal: segment.Seal{Signers: []segment.SignerID{segment.GetSignerID("europe")}}})
 	ledgerName := segment.FileName{Meeting: segment.GetMeetingID(meetingName), Type: segment.LedgerFile}
 	testutil.CheckNoError(writer.tb, os.WriteFile(filepath.Join(writer.directory, ledgerName.String()), ledger, 0o600))
-	recording, err := archive.Open(writer.tb.Context(), meetingName, []archive.Source{archive.DirectorySource{Files: os.DirFS(writer.directory)}})
+	opened, err := archive.Open(writer.tb.Context(), meetingName, []archive.Source{archive.DirectorySource{Files: os.DirFS(writer.directory)}})
 	testutil.CheckNoError(writer.tb, err)
-	return recording
+	return opened
 }
 
 // exportFiles exports the directory, and returns the output directory.

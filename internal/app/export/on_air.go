@@ -32,9 +32,8 @@ func getTimestampDuration(timestamp uint32) time.Duration {
 	return time.Duration(timestamp) * media.TimestampUnit
 }
 
-// readControlLog unites the servers' logs, and reports the regions whose commands can be missing.
-func (selection *Selection) readControlLog(ctx context.Context, recording *archive.Archive, collector *history.Collector) history.ControlLog {
-	var log history.ControlLog
+// readControlLog unites the servers' logs, and describes those that are damaged or unreadable.
+func readControlLog(ctx context.Context, recording *archive.Archive, collector *history.Collector) (log history.ControlLog, logErrors []string) {
 	regions := recording.GetRegions()
 	for _, region := range regions {
 		log.IsRead = append(log.IsRead, make([]bool, len(region.Servers)))
@@ -46,7 +45,7 @@ func (selection *Selection) readControlLog(ctx context.Context, recording *archi
 		log.StartsLive = log.StartsLive || stored.StartsLive
 		log.HasStartedLive = log.HasStartedLive || stored.HasStartedLive
 		if stored.Err != nil {
-			selection.Problems = append(selection.Problems, stored.Err.Error())
+			logErrors = append(logErrors, stored.Err.Error())
 		} else if stored.Region < len(regions) && stored.Server < len(regions[stored.Region].Servers) && (stored.IsPresent || isVersion1) {
 			log.IsRead[stored.Region][stored.Server] = true
 		}
@@ -58,11 +57,18 @@ func (selection *Selection) readControlLog(ctx context.Context, recording *archi
 			log.IsRead[index][server] = log.IsRead[index][server] || name == segment.VacantName && hasLog
 		}
 	}
-	hasKind := func(kind control.ActionKind) bool {
-		return slices.ContainsFunc(log.Entries, func(entry control.Entry) bool { return entry.Kind == kind })
-	}
-	log.StartsLive = log.StartsLive || (collector.HasVersion1Programme() && !hasKind(control.GoLive))
-	hasStarted := log.StartsLive || hasKind(control.GoLive) || hasKind(control.EndMeeting)
+	log.StartsLive = log.StartsLive || (collector.HasVersion1Programme() && !hasEntry(log, control.GoLive))
+	log.Meeting, log.RecordedEnds = recording.GetRecordedEnds()
+	return log, logErrors
+}
+
+func hasEntry(log history.ControlLog, kind control.ActionKind) bool {
+	return slices.ContainsFunc(log.Entries, func(entry control.Entry) bool { return entry.Kind == kind })
+}
+
+// reportControlLog reports the regions whose commands log can lack.
+func (selection *Selection) reportControlLog(log history.ControlLog, regions []segment.RegionNames) {
+	hasStarted := log.StartsLive || hasEntry(log, control.GoLive) || hasEntry(log, control.EndMeeting)
 	if !hasStarted { // Servers also seal a meeting that they have set aside.
 		selection.AddProblem(archive.Unverified, "the meeting has not gone live in any source, and can have done so later")
 	}
@@ -74,7 +80,6 @@ func (selection *Selection) readControlLog(ctx context.Context, recording *archi
 		selection.AddProblem(status, "region %s can have commands that were not read; expected the control log of all its servers but one, "+
 			"and of at least one", regions[region].Name)
 	}
-	return log
 }
 
 // applyRule returns the rule for the frames of source.

@@ -92,7 +92,7 @@ func SelectFrames(
 ) (*Selection, error) {
 	var collector history.Collector
 	index := make(frameIndex)
-	report, err := recording.ReadChunks(ctx, func(chunk media.Chunk) error {
+	_, err := recording.ReadChunks(ctx, func(chunk media.Chunk) error {
 		if history.IsHistoryStream(chunk.Stream) {
 			return collector.AddNote(chunk)
 		}
@@ -105,11 +105,11 @@ func SelectFrames(
 	if err != nil {
 		return nil, fmt.Errorf("select frames: %w", err)
 	}
-	selection := &Selection{Report: report, Withheld: []WithheldMedia{}}
-	log := selection.readControlLog(ctx, recording, &collector)
-	log.Meeting, log.RecordedEnds = recording.GetRecordedEnds()
+	log, logErrors := readControlLog(ctx, recording, &collector)
 	rule := collector.NewRule(log)
-	recording.ReportSpeakers(&selection.Report, rule)
+	selection := &Selection{Report: recording.BuildReport(rule), Withheld: []WithheldMedia{}}
+	selection.Problems = append(selection.Problems, logErrors...)
+	selection.reportControlLog(log, recording.GetRegions())
 	var onAir ranges.Set
 	sources := index.getSources()
 	for _, source := range sources {

@@ -139,7 +139,7 @@ func (library *Library) exportRecording(ctx context.Context, meeting control.Mee
 // convertExport removes all files of the export in directory but the mixed programme and its captions, and adds their manifest.
 func convertExport(ctx context.Context, directory string, summary export.Summary) (contents manifest, digest string, err error) {
 	contents = manifest{Chapters: summary.Chapters, AutomaticLanguages: summary.AutomaticLanguages, Digests: map[string]string{}}
-	if !summary.IsComplete { // The warnings of a complete export are about its sources, such as a server that was down.
+	if !summary.IsComplete || len(summary.AcceptedLosses) > 0 { // The other warnings of a complete export are about its sources, such as a server that was down.
 		contents.Problems = summary.Problems
 	}
 	entries, err := os.ReadDir(directory)

@@ -103,7 +103,7 @@ type CopyStatus struct {
 	Progress  Progress `json:"progress,omitzero"`
 	// CanBuild is true if the server builds the files, or would after the others have failed.
 	CanBuild bool `json:"can_build"`
-	// Problems are those of an export that is not proven complete.
+	// Problems are those of an export that is not proven complete, or has an accepted loss.
 	Problems []string `json:"problems,omitempty"`
 }
 

@@ -83,6 +83,8 @@ const (
 	RecordReplayFailure
 	// RemoveViewer refuses the replay of Meeting to the subject whose GetPseudonym is Text. It cannot be undone.
 	RemoveViewer
+	// AcceptLoss lets the recording of Meeting count as complete without the media of the speaker whose GetPseudonym is Text. It cannot be undone.
+	AcceptLoss
 	endActionKind
 )
 
@@ -90,7 +92,7 @@ var actionKindNames = [endActionKind]string{
 	"", "go_live", "end_meeting", "pin_speaker", "unpin_speaker", "mute_speaker", "unmute_speaker", "move_on_stage",
 	"move_backstage", "set_banner", "disable_peering", "enable_peering", "revoke_subject", "name_speaker", "revoke_operator", "force_start",
 	"set_egress_cap", "schedule_meeting", "start_meeting", "record_end", "delete_meeting", "set_retention", "erase_person", "return_to_waiting",
-	"publish_replay", "withdraw_replay", "record_replay", "record_replay_failure", "remove_viewer",
+	"publish_replay", "withdraw_replay", "record_replay", "record_replay_failure", "remove_viewer", "accept_loss",
 }
 
 func (kind ActionKind) String() string {
@@ -121,7 +123,7 @@ func (kind ActionKind) IsOnAir() bool {
 
 // IsScheduleCommand reports whether kind changes the Schedule.
 func (kind ActionKind) IsScheduleCommand() bool {
-	return kind >= ScheduleMeeting && kind <= SetRetention || kind.isReplayCommand()
+	return kind >= ScheduleMeeting && kind <= SetRetention || kind.isReplayCommand() || kind == AcceptLoss
 }
 
 // hasMeeting reports whether kind uses Action.Meeting.
@@ -139,7 +141,7 @@ func (kind ActionKind) getTextLimits() (minBytes, maxBytes int) {
 		return 0, MaxBannerBytes
 	case NameSpeaker, ForceStart, SetEgressCap, ScheduleMeeting, StartMeeting, DeleteMeeting, SetRetention:
 		return 0, MaxNameBytes
-	case DisablePeering, EnablePeering, RevokeSubject, RevokeOperator, ErasePerson, PublishReplay, RemoveViewer:
+	case DisablePeering, EnablePeering, RevokeSubject, RevokeOperator, ErasePerson, PublishReplay, RemoveViewer, AcceptLoss:
 		return 1, MaxNameBytes
 	default:
 		return 0, 0

@@ -80,9 +80,9 @@ type Log struct {
 	// previousEpoch is the last one in the file at this start.
 	previousEpoch media.Epoch
 	// writtenState is the state of the latest write. It is repeated at nextWriteTime.
-	writtenState  State
-	nextWriteTime clock.Instant
-	isBusy        bool
+	writtenState     State
+	nextWriteTime    clock.Instant
+	isBusy, isLoaded bool
 }
 
 // GetFileName returns the name of the log of the person and meeting in claims.
@@ -95,7 +95,7 @@ func GetFileName(claims auth.Claims) string {
 func New(now clock.Instant, env node.Environment, claims auth.Claims) *Log {
 	log := &Log{
 		env: env, fileName: GetFileName(claims), current: programStart{bootID: env.BootID, startTime: now},
-		nextWriteTime: clock.Never, isBusy: true,
+		nextWriteTime: clock.Never, isBusy: true, isLoaded: env.Disk == nil,
 	}
 	if env.Disk != nil {
 		env.Disk.Submit(node.DiskRequest{Operation: node.DiskRead, Name: log.fileName, Length: maxFileBytes}, log.handleRead)
@@ -104,7 +104,7 @@ func New(now clock.Instant, env node.Environment, claims auth.Claims) *Log {
 }
 
 func (log *Log) handleRead(_ clock.Instant, result node.DiskResult) {
-	log.isBusy = false
+	log.isBusy, log.isLoaded = false, true
 	payloads, err := decodeRecords(result.Data)
 	if err = cmp.Or(result.Err, err); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		log.env.Logger.Warn("record of earlier starts is damaged or unreadable; an export may withhold their offline media", "file", log.fileName, "error", err)
@@ -210,13 +210,11 @@ func (log *Log) GetLinks() (links []Link) {
 // GetStartTime returns when the program started, or left its offline epoch.
 func (log *Log) GetStartTime() clock.Instant { return log.current.startTime }
 
+// IsLoaded reports whether the earlier starts are known.
+func (log *Log) IsLoaded() bool { return log.isLoaded }
+
 // GetPreviousEpoch returns the latest epoch of the last earlier start that had one, or 0.
 func (log *Log) GetPreviousEpoch() media.Epoch { return log.previousEpoch }
-
-// HasEpoch reports whether a start in the log has had epoch.
-func (log *Log) HasEpoch(epoch media.Epoch) bool {
-	return slices.ContainsFunc(log.listStarts(), func(start programStart) bool { return start.epoch == epoch })
-}
 
 // HadOnlineEpoch reports whether a start or a clock step before the current one has had an epoch from a server.
 func (log *Log) HadOnlineEpoch() bool {

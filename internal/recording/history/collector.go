@@ -33,6 +33,8 @@ type anchorKey struct {
 type observer struct {
 	epoch  media.Epoch
 	region int
+	// hasOldNotes is true for a release before noteVersion.
+	hasOldNotes bool
 	// wallOffset is Unix time minus the observer's clock, at lastNoteTime.
 	wallOffset   time.Duration
 	lastNoteTime clock.Instant
@@ -84,10 +86,11 @@ func (collector *Collector) AddNote(note media.Chunk) error {
 	}
 	reader := binenc.NewReader(note.Body)
 	version, kind := reader.ReadUint8(), noteType(reader.ReadUint8())
+	author.hasOldNotes = version < noteVersion
 	switch {
 	case version == 0 || version > noteVersion || kind >= noteTypeCount:
 		return fmt.Errorf("read history note: version is %d and type is %d, expected 1 to %d and below %d", version, kind, noteVersion, noteTypeCount)
-	case kind == reportNote || kind == endNote || kind == isolationNote: // Extent and the store use these.
+	case kind == closingNote || kind == reportNote || kind == endNote || kind == isolationNote: // Extent and the store use these.
 		return nil
 	case kind == anchorNote:
 		return author.readAnchors(&reader)

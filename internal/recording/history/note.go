@@ -8,13 +8,14 @@
 //     command on each speaker's own timestamps;
 //   - anchors that tie a speaker's timestamps to the server's clock, and the turns of the main picture, from
 //     which a Timeline is built;
-//   - the frames that only the server marked as off air.
+//   - the frames that only the server marked as off air;
+//   - the speakers' closing records, by which a Rule finds the gaps of the recording.
 package history
 
 import "example.com/meshrelay/internal/protocol/media"
 
-// noteVersion is the first byte of every note. Version 1 has no notes after anchorNote.
-const noteVersion = 2
+// noteVersion is the first byte of every note. Version 1 has no notes after anchorNote, and version 2 no closingNote.
+const noteVersion = 3
 
 // noteType is the second byte of a note. Up to turnNote, every type but anchorNote and clockNote holds a set of timestamps.
 type noteType uint8
@@ -32,7 +33,7 @@ const (
 	clockNote
 	// turnNote has the number of the server's attendees, and the turns of the active speaker's picture in either quality.
 	turnNote
-	// reportNote has the state and the chunks of speakers' recording.OnAirReport values.
+	// reportNote is written by version 2 only; see version2_reports.go.
 	reportNote
 	// endNote is empty. The later notes of its stream are from after the meeting's end.
 	endNote
@@ -40,6 +41,8 @@ const (
 	isolationNote
 	// guestTurnNote has the number of the server's attendees from each other region, and then the fields of a turnNote.
 	guestTurnNote
+	// closingNote has a recording.ClosingRecord.
+	closingNote
 	noteTypeCount
 )
 

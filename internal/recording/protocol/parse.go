@@ -47,20 +47,22 @@ func (reader *fieldReader) readHealth() recording.Health {
 	return health
 }
 
-func (reader *fieldReader) readOnAirReport() recording.OnAirReport {
-	state := recording.AirState(reader.ReadUint8())
-	if state >= recording.AirStateCount {
-		reader.err = fmt.Errorf("air state is %d, expected below %d", state, recording.AirStateCount)
+func (reader *fieldReader) readClosingRecords() []recording.ClosingRecord {
+	remainingBytes := reader.GetRemainingBytes()
+	records, err := recording.ReadClosingRecords(&reader.Reader)
+	if sizeBytes := remainingBytes - reader.GetRemainingBytes(); err == nil && sizeBytes > recording.MaxClosingBytes {
+		err = fmt.Errorf("closing records have %d bytes, expected at most %d", sizeBytes, recording.MaxClosingBytes)
 	}
-	return recording.OnAirReport{State: state, Chunks: reader.readSet(), EarlierChunks: reader.readSet()}
+	reader.err = cmp.Or(reader.err, err)
+	return records
 }
 
 func (reader *fieldReader) readAcknowledgment() Acknowledgment {
-	message := Acknowledgment{Health: reader.readHealth(), SendTime: clock.Instant(reader.ReadUint64()), Durable: reader.readSet(), Missing: reader.readSet()}
-	flags := reader.ReadUint8()
-	if message.IsReportDurable = flags&reportDurableFlag != 0; flags&abandonedEpochFlag != 0 {
-		message.AbandonedEpoch = media.Epoch(reader.ReadUint64())
+	message := Acknowledgment{Health: reader.readHealth(), SendTime: clock.Instant(reader.ReadUint64()), AbandonedEpoch: media.Epoch(reader.ReadUvarint())}
+	for range reader.ReadUint8() {
+		message.DurableRecords = append(message.DurableRecords, RecordVersion{Epoch: media.Epoch(reader.ReadUint64()), Version: reader.ReadUint32()})
 	}
+	message.Durable, message.Missing = reader.readSet(), reader.readSet()
 	return message
 }
 
@@ -74,7 +76,7 @@ func ParseMessage(data []byte) (Message, error) {
 	var message Message
 	switch messageType := reader.ReadUint8(); messageType {
 	case pollType:
-		message = Poll{SendTime: clock.Instant(reader.ReadUint64()), Chunks: reader.readSet(), OnAir: reader.readOnAirReport(),
+		message = Poll{SendTime: clock.Instant(reader.ReadUint64()), Chunks: reader.readSet(), Closings: reader.readClosingRecords(),
 			Saved: reader.readSet()}
 	case acknowledgmentType:
 		message = reader.readAcknowledgment()
@@ -88,7 +90,7 @@ func ParseMessage(data []byte) (Message, error) {
 	case listReplyType:
 		message = ListReply{
 			RequestID: reader.ReadUint32(), Meeting: reader.readMeeting(), IsPartial: reader.ReadBool(),
-			HasMoreMeetings: reader.ReadBool(), IsStale: reader.ReadBool(), IsRestored: reader.ReadBool(),
+			HasMoreMeetings: reader.ReadBool(), IsStale: reader.ReadBool(), IsRestored: reader.ReadBool(), RefillsReceiver: reader.ReadBool(),
 			Chunks: reader.readSet(), HasMoreChunks: reader.ReadBool(),
 		}
 	case fetchRequestType:

@@ -56,8 +56,8 @@ type Poll struct {
 	Chunks   ranges.Set
 	// Saved has chunks that the speaker counts as saved, so that a server notices their loss. It may be empty.
 	Saved ranges.Set
-	// OnAir may be empty too.
-	OnAir recording.OnAirReport
+	// Closings has some of the speaker's records, of at most recording.MaxClosingBytes. It may be empty too.
+	Closings []recording.ClosingRecord
 }
 
 // Acknowledgment answers the Poll of SendTime. A chunk that waits for the disk is in neither set.
@@ -65,17 +65,17 @@ type Acknowledgment struct {
 	SendTime         clock.Instant
 	Health           recording.Health
 	Durable, Missing ranges.Set
-	// IsReportDurable is true if the server's disk has every Poll.OnAir that it needs to keep.
-	IsReportDurable bool
+	// DurableRecords names those of Poll.Closings that the server's disk has, or need not have.
+	DurableRecords []RecordVersion
 	// AbandonedEpoch is history.Extent.FindAbandonedEpoch for the speaker.
 	AbandonedEpoch media.Epoch
 }
 
-// The flags of an Acknowledgment. An AbandonedEpoch other than 0 follows them.
-const (
-	reportDurableFlag = 1 << iota
-	abandonedEpochFlag
-)
+// RecordVersion names one version of a recording.ClosingRecord of the polling speaker.
+type RecordVersion struct {
+	Epoch   media.Epoch
+	Version uint32
+}
 
 // Resend carries a chunk for the recording only.
 type Resend struct{ Chunk media.Chunk }
@@ -102,7 +102,9 @@ type ListReply struct {
 	IsPartial bool
 	// IsStale is true if the sender can lack chunks that it has acknowledged. IsRestored is that of its segment.Ledger of Meeting.
 	IsStale, IsRestored bool
-	Chunks              ranges.Set
+	// RefillsReceiver is true if the sender has kept Meeting through a restore of the receiver alone.
+	RefillsReceiver bool
+	Chunks          ranges.Set
 }
 
 // FetchRequest asks a sibling for some of Chunks.
@@ -194,32 +196,39 @@ func (message Poll) AppendEncoding(buffer []byte) []byte {
 	return buffer
 }
 
-// appendFields also reports whether OnAir and Saved are whole.
-func (message Poll) appendFields(buffer []byte) (extended []byte, isWhole bool) {
+// appendFields also returns the part of Saved that does not fit.
+func (message Poll) appendFields(buffer []byte) (extended []byte, rest ranges.Set) {
 	buffer = binary.BigEndian.AppendUint64(append(buffer, pollType), uint64(message.SendTime))
 	endOffset := len(buffer) + maxSetBytes
 	buffer, _ = ranges.AppendSet(buffer, message.Chunks, maxSetBytes/2)
-	buffer, isWhole = append(buffer, byte(message.OnAir.State)), true
-	for _, set := range [...]ranges.Set{message.OnAir.Chunks, message.OnAir.EarlierChunks, message.Saved} {
-		buffer, set = ranges.AppendSet(buffer, set, min(endOffset-len(buffer), media.MaxPayloadBytes)) // A report must fit one history note.
-		isWhole = isWhole && len(set) == 0
+	buffer = recording.AppendClosingRecords(buffer, message.Closings)
+	return ranges.AppendSet(buffer, message.Saved, endOffset-len(buffer))
+}
+
+// SplitPoll divides the Saved of poll among polls that each fit a datagram. The first has Chunks, and all have Closings.
+func SplitPoll(poll Poll) (parts []Poll) {
+	var buffer [recording.MaxMessageBytes]byte
+	for len(parts) == 0 || len(poll.Saved) > 0 {
+		part := poll
+		_, poll.Saved = part.appendFields(buffer[:0])
+		part.Saved, poll.Chunks = part.Saved[:len(part.Saved)-len(poll.Saved)], nil
+		parts = append(parts, part)
 	}
-	return buffer, isWhole
+	return parts
 }
 
 // AppendEncoding implements Message.
 func (message Acknowledgment) AppendEncoding(buffer []byte) []byte {
+	endOffset := len(buffer) + recording.MaxMessageBytes
 	buffer = binary.BigEndian.AppendUint64(append(buffer, acknowledgmentType, byte(message.Health)), uint64(message.SendTime))
-	buffer, _ = ranges.AppendSet(buffer, message.Durable, maxSetBytes/2)
-	buffer, _ = ranges.AppendSet(buffer, message.Missing, maxSetBytes/2)
-	var flags byte
-	if message.IsReportDurable {
-		flags |= reportDurableFlag
+	buffer = append(binary.AppendUvarint(buffer, uint64(message.AbandonedEpoch)), byte(len(message.DurableRecords)))
+	for _, record := range message.DurableRecords {
+		buffer = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(buffer, uint64(record.Epoch)), record.Version)
 	}
-	if message.AbandonedEpoch != 0 {
-		return binary.BigEndian.AppendUint64(append(buffer, flags|abandonedEpochFlag), uint64(message.AbandonedEpoch))
-	}
-	return append(buffer, flags)
+	maxBytes := (endOffset - len(buffer)) / 2
+	buffer, _ = ranges.AppendSet(buffer, message.Durable, maxBytes)
+	buffer, _ = ranges.AppendSet(buffer, message.Missing, maxBytes)
+	return buffer
 }
 
 // AppendEncoding implements Message.
@@ -241,7 +250,7 @@ func (message ListRequest) AppendEncoding(buffer []byte) []byte {
 func (message ListReply) AppendEncoding(buffer []byte) []byte {
 	buffer = appendRequestHeader(buffer, listReplyType, message.RequestID, message.Meeting)
 	buffer = binenc.AppendBool(binenc.AppendBool(buffer, message.IsPartial), message.HasMoreMeetings)
-	buffer = binenc.AppendBool(binenc.AppendBool(buffer, message.IsStale), message.IsRestored)
+	buffer = binenc.AppendBool(binenc.AppendBool(binenc.AppendBool(buffer, message.IsStale), message.IsRestored), message.RefillsReceiver)
 	buffer, rest := ranges.AppendSet(buffer, message.Chunks, maxSetBytes)
 	return binenc.AppendBool(buffer, message.HasMoreChunks || len(rest) > 0)
 }

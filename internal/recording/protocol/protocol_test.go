@@ -3,6 +3,7 @@ package protocol_test
 import (
 	"math"
 	"reflect"
+	"slices"
 	"testing"
 
 	"example.com/meshrelay/internal/protocol/media"
@@ -14,13 +15,18 @@ import (
 
 func getExampleMessages(set ranges.Set) []protocol.Message {
 	chunk := media.Chunk{Stream: set[0].Stream, Counter: 7, Body: make([]byte, media.MaxBodyBytes)}
+	closings := []recording.ClosingRecord{
+		{Speaker: 3, Epoch: 1, Version: 2, State: recording.AirFinished, Flags: recording.Recovered, StartTimestamp: 4, EndTimestamp: 5, Chunks: set[1:2:2]},
+		{Speaker: 3, Epoch: 2, PreviousEpoch: 1, Version: 1},
+	}
 	return []protocol.Message{
 		protocol.Poll{SendTime: 1, Chunks: set, Saved: set[1:]},
-		protocol.SealNotice{Meeting: 7, Digest: 8, Seal: segment.Seal{Generation: 2, Signers: []segment.SignerID{3, 4}, Chunks: set[:1]}},
+		protocol.SealNotice{Meeting: 7, Digest: 8, Seal: segment.Seal{Generation: 2, Signers: []segment.SignerID{3, 4}, Chunks: set[:1], Closings: closings}},
 		protocol.ListReply{IsStale: true, Chunks: set},
 		protocol.ListReply{IsRestored: true, Chunks: set},
-		protocol.Poll{SendTime: 1, OnAir: recording.OnAirReport{State: recording.AirEnded, Chunks: set[:1], EarlierChunks: set[1:]}},
-		protocol.Acknowledgment{SendTime: 1, Health: recording.Healthy, IsReportDurable: true},
+		protocol.ListReply{RefillsReceiver: true, Chunks: set},
+		protocol.Poll{SendTime: 1, Chunks: set, Saved: set, Closings: closings},
+		protocol.Acknowledgment{SendTime: 1, Health: recording.Healthy, Durable: set, Missing: set, DurableRecords: slices.Repeat([]protocol.RecordVersion{{Epoch: 7, Version: 8}}, 12)},
 		protocol.Acknowledgment{SendTime: 2, Health: recording.DiskSlow, Durable: set, Missing: set[1:], AbandonedEpoch: 7},
 		protocol.Resend{Chunk: chunk},
 		protocol.ListRequest{RequestID: 3, Cursor: protocol.Cursor{Meeting: 4, Stream: chunk.Stream, Counter: 5}},

@@ -2,6 +2,7 @@ package protocol_test
 
 import (
 	"reflect"
+	"slices"
 	"testing"
 
 	"example.com/meshrelay/internal/protocol/media"
@@ -13,13 +14,10 @@ import (
 
 func TestSplitPollCarriesEveryEpoch(t *testing.T) {
 	for _, epochCount := range []int{1, 8, 25, 300} {
-		poll := protocol.Poll{SendTime: 1, OnAir: recording.OnAirReport{State: recording.AirOpen}}
+		poll := protocol.Poll{SendTime: 1, Closings: slices.Repeat([]recording.ClosingRecord{{Speaker: 1, Epoch: 1000}}, 12)}
 		for index := range epochCount * int(media.RecordedKindCount) {
 			stream := media.StreamID{Speaker: 1, Epoch: media.Epoch(1000 + index%epochCount), Kind: media.Kind(index / epochCount)}
-			poll.OnAir.Chunks.AddRange(ranges.Range{Stream: stream, End: 100_000})
 			poll.Saved.AddRange(ranges.Range{Stream: stream, End: 90_000})
-			stream.Epoch -= 500
-			poll.OnAir.EarlierChunks.AddCounter(stream, 7)
 		}
 		poll.Chunks = poll.Saved[:1]
 		actual := protocol.Poll{SendTime: 1}
@@ -32,9 +30,8 @@ func TestSplitPollCarriesEveryEpoch(t *testing.T) {
 			}
 			received := parsed.(protocol.Poll)
 			actual.Chunks, actual.Saved = actual.Chunks.GetUnion(received.Chunks), actual.Saved.GetUnion(received.Saved)
-			actual.OnAir = recording.OnAirReport{
-				State: received.OnAir.State, Chunks: actual.OnAir.Chunks.GetUnion(received.OnAir.Chunks),
-				EarlierChunks: actual.OnAir.EarlierChunks.GetUnion(received.OnAir.EarlierChunks),
+			if actual.Closings = received.Closings; !reflect.DeepEqual(actual.Closings, poll.Closings) {
+				t.Errorf("a part of %d epochs has the records %+v, expected %+v", epochCount, actual.Closings, poll.Closings)
 			}
 		}
 		if !reflect.DeepEqual(actual, poll) {

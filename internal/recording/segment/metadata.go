@@ -13,9 +13,10 @@ import (
 
 var (
 	indexFormat     = record.Format{Magic: "MRIX", Version: 1}
-	ledgerFormat    = record.Format{Magic: "MRLG", Version: 2}
+	ledgerFormat    = record.Format{Magic: "MRLG", Version: 3}
 	tombstoneFormat = record.Format{Magic: "MRDL", Version: 3}
-	// A ledger of version 1 differs in its seal; see readVersion1Seal.
+	// Earlier ledgers differ in their seal; see readVersion1Seal and readVersion2Seal.
+	version2LedgerFormat = record.Format{Magic: "MRLG", Version: 2}
 	version1LedgerFormat = record.Format{Magic: "MRLG", Version: 1}
 	// A tombstone of version 2 has a generation (4 bytes), the chunks and an optional byte. One of version 1 has no content.
 	version2TombstoneFormat = record.Format{Magic: "MRDL", Version: 2}
@@ -94,6 +95,9 @@ func EncodeLedger(ledger Ledger) []byte {
 func ParseLedger(data []byte) (Ledger, error) {
 	content, envelopeError := ledgerFormat.ParseEnvelope(data)
 	readSeal := ReadSeal
+	if oldContent, err := version2LedgerFormat.ParseEnvelope(data); err == nil {
+		content, envelopeError, readSeal = oldContent, nil, readVersion2Seal
+	}
 	if oldContent, err := version1LedgerFormat.ParseEnvelope(data); err == nil {
 		content, envelopeError, readSeal = oldContent, nil, readVersion1Seal
 	}

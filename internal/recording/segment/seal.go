@@ -37,9 +37,10 @@ type Seal struct {
 	// Origins has, in ascending order of regions, the part of Chunks that each has recorded. A ledger of version 1 does not tell
 	// that of an epoch in two regions.
 	Origins []Origin `json:"-"`
-	// Reports is for the speakers who have used several regions. Only the last one gets their closing reports. It also has the
-	// recording.ReadStartCounter marks of all speakers.
-	Reports recording.ClosingReports `json:"-"`
+	// Closings has the records that a region has of the speakers whom another region has recorded. A backup of that one needs them.
+	Closings recording.ClosingRecords `json:"-"`
+	// Reports is the counterpart of Closings in a ledger of version 2: the chunks of the paused, the ended and the earlier starts.
+	Reports [3]ranges.Set `json:"-"`
 }
 
 // Origin states that Region has recorded Chunks.
@@ -65,15 +66,19 @@ func (seal Seal) GetChunksWithoutOrigin() ranges.Set {
 	return chunks
 }
 
-// HasSeveralOrigins reports whether more than one region has recorded speaker.
-func (seal Seal) HasSeveralOrigins(speaker media.SpeakerID) bool {
-	regionCount := 0
+// ListRecordingRegions returns the regions that have recorded speaker.
+func (seal Seal) ListRecordingRegions(speaker media.SpeakerID) (regions []SignerID) {
 	for _, origin := range seal.Origins {
 		if slices.ContainsFunc(origin.Chunks, func(part ranges.Range) bool { return part.Stream.Speaker == speaker }) {
-			regionCount++
+			regions = append(regions, origin.Region)
 		}
 	}
-	return regionCount > 1
+	return regions
+}
+
+// HasOtherRegion reports whether another region than the one with name has recorded speaker.
+func (seal Seal) HasOtherRegion(name string, speaker media.SpeakerID) bool {
+	return slices.ContainsFunc(seal.ListRecordingRegions(speaker), func(region SignerID) bool { return region != GetSignerID(name) })
 }
 
 // IsEmpty reports whether seal states nothing.
@@ -106,6 +111,9 @@ func (seal *Seal) MergeSeal(other Seal) (hasChanged bool) {
 	}
 	for index := range seal.Reports {
 		mergeSet(&seal.Reports[index], other.Reports[index])
+	}
+	for _, record := range other.Closings {
+		hasChanged = seal.Closings.MergeRecord(record) || hasChanged
 	}
 	if other.Generation > seal.Generation {
 		seal.Generation, seal.Signers, hasChanged = other.Generation, nil, true

@@ -8,10 +8,11 @@ import (
 
 	"example.com/meshrelay/internal/base/binenc"
 	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/recording"
 	"example.com/meshrelay/internal/recording/ranges"
 )
 
-// ComputeDigest returns the CRC-32 of the encoding of Chunks, Origins and Reports.
+// ComputeDigest returns the CRC-32 of the encoding of Chunks, Origins, Closings and Reports.
 func (seal Seal) ComputeDigest() uint32 { return crc32.ChecksumIEEE(appendSealSets(nil, seal)) }
 
 // AppendSeal appends the encoding of seal to buffer.
@@ -28,14 +29,15 @@ func appendSealSets(buffer []byte, seal Seal) []byte {
 	for _, chunks := range seal.Reports {
 		buffer = appendWholeSet(buffer, chunks)
 	}
+	buffer = recording.AppendClosingRecords(buffer, seal.Closings)
 	for _, origin := range seal.Origins {
 		buffer = appendWholeSet(binary.BigEndian.AppendUint32(buffer, uint32(origin.Region)), origin.Chunks)
 	}
 	return buffer
 }
 
-// SplitParts divides seal into one or more seals whose encodings have at most maxBytes, and whose union is seal. Each has all Signers,
-// which must leave room for one range.
+// SplitParts divides seal into one or more seals whose encodings have at most maxBytes, and whose union is seal. Each that has a range
+// has all Signers, which must leave room for one.
 func (seal Seal) SplitParts(maxBytes int) []Seal {
 	header := Seal{Generation: seal.Generation, Signers: seal.Signers}
 	parts := []Seal{header}
@@ -56,6 +58,12 @@ func (seal Seal) SplitParts(maxBytes int) []Seal {
 	for index, reported := range seal.Reports {
 		addSet(reported, func(chunks ranges.Set) (part Seal) { part.Reports[index] = chunks; return part })
 	}
+	for _, record := range seal.Closings {
+		if len(recording.AppendClosingRecord(AppendSeal(nil, parts[len(parts)-1]), record)) > maxBytes {
+			parts = append(parts, Seal{Generation: seal.Generation})
+		}
+		parts[len(parts)-1].Closings.MergeRecord(record)
+	}
 	return parts
 }
 
@@ -70,7 +78,12 @@ func readSealHeader(reader *binenc.Reader) (seal Seal, err error) {
 }
 
 // ReadSeal reads the rest of reader, which AppendSeal wrote.
-func ReadSeal(reader *binenc.Reader) (Seal, error) {
+func ReadSeal(reader *binenc.Reader) (Seal, error) { return readSeal(reader, true) }
+
+// readVersion2Seal reads the rest of a ledger of version 2, which has no closing records.
+func readVersion2Seal(reader *binenc.Reader) (Seal, error) { return readSeal(reader, false) }
+
+func readSeal(reader *binenc.Reader, hasClosings bool) (Seal, error) {
 	seal, err := readSealHeader(reader)
 	readSet := func() ranges.Set {
 		set, setError := ranges.ReadSet(reader)
@@ -79,6 +92,11 @@ func ReadSeal(reader *binenc.Reader) (Seal, error) {
 	}
 	for index := range seal.Reports {
 		seal.Reports[index] = readSet()
+	}
+	if hasClosings {
+		records, recordError := recording.ReadClosingRecords(reader)
+		seal.MergeSeal(Seal{Closings: records})
+		err = cmp.Or(err, recordError)
 	}
 	for reader.GetRemainingBytes() > 0 && err == nil {
 		seal.MergeSeal(Seal{Origins: []Origin{{Region: SignerID(reader.ReadUint32()), Chunks: readSet()}}})

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/recording"
 	"example.com/meshrelay/internal/recording/ranges"
 	"example.com/meshrelay/internal/recording/segment"
 	"example.com/meshrelay/internal/testbed/testutil"
@@ -36,6 +37,7 @@ func TestEachPartOfASealTellsTheOriginOfItsChunks(t *testing.T) {
 		added := segment.Seal{Origins: []segment.Origin{{Region: segment.SignerID(index % 3)}}}
 		added.Origins[0].Chunks.AddCounter(media.StreamID{Speaker: 1, Epoch: media.Epoch(index / 20)}, index)
 		added.Reports[index%2] = added.Origins[0].Chunks
+		added.Closings = recording.ClosingRecords{{Speaker: 1, Epoch: media.Epoch(1 + index/20), Version: index}}
 		seal.MergeSeal(added)
 	}
 	for index, part := range seal.SplitParts(maxBytes) {

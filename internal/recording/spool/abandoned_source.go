@@ -12,9 +12,6 @@ const closingReportDelay = 3 * time.Second
 
 // hasAbandonedSource returns Status.HasAbandonedSource. One healthy server that has the closing report refutes the others.
 func (spool *Spool) hasAbandonedSource(now clock.Instant) (isAbandoned bool) {
-	if !spool.air.hasReadSpool {
-		return false
-	}
 	for server, state := range spool.servers {
 		if !spool.isReachable(now, server) || state.health != recording.Healthy {
 			continue

@@ -10,7 +10,6 @@ import (
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/base/node"
 	"example.com/meshrelay/internal/protocol/media"
-	"example.com/meshrelay/internal/recording"
 	"example.com/meshrelay/internal/recording/ranges"
 	"example.com/meshrelay/internal/recording/segment"
 )
@@ -35,8 +34,6 @@ const (
 type file struct {
 	name string
 	salt segment.Salt
-	// start is the stream of the marks of the earlier start that wrote the file.
-	start media.StreamID
 	// entries is empty unless isLoaded. It may include saved entries until the next maintainFiles.
 	entries []*entry
 	// firstAddTime is 0 for a file of an earlier start.
@@ -50,8 +47,6 @@ type file struct {
 	unsavedCount int
 	// onAirCount is the part of unsavedCount for which canBeOnAir is true.
 	onAirCount int
-	// onAirBytes and syncedBytes are the values of addedBytes after the last such chunk, and at the last successful write.
-	onAirBytes, syncedBytes int64
 	// needsRewrite is true after a failed write, which leaves the file's contents unknown.
 	isLoaded, isOnDisk, hasUnwrittenEntries, needsRewrite, isDropped bool
 }
@@ -68,9 +63,6 @@ type fileQueue struct {
 	current     *file
 	provisional provisionalFile
 	entries     map[chunkID]*entry
-	// earlierChunks has the prefixes of the streams in the loaded files of earlier starts. earlierOnAirChunks has the shorter
-	// prefixes up to the last chunk that can have been on air.
-	earlierChunks, earlierOnAirChunks ranges.Set
 	// saved keeps a reloaded file from reporting chunks as saved a second time.
 	saved             ranges.Set
 	residentBytes     int64
@@ -80,55 +72,39 @@ type fileQueue struct {
 	discardedCount    uint64
 	damagedCount      int
 	hasOverflowed     bool
-	// earlierStarts has the recording.ReadStartCounter mark of each earlier start that has left a file. unreadableStarts has the
-	// recording.UnreadStartCounter mark of those with an unreadable one, whose other files do not show where their media ended.
-	earlierStarts, unreadableStarts ranges.Set
-	// While keepsEarlierFiles, keptNames gets the saved files of earlier starts, which stay on the disk. After a crash, only they tell
-	// the next start what to report.
-	keepsEarlierFiles bool
-	keptNames         []string
 	diskError         string
-	// marks has no name if the polls have no reports. earlierMarks has the contents of the markFile of each earlier start.
-	marks                markFile
-	earlierMarks         ranges.Set
-	loadingMarkFileCount int
-	// listingStream is that of the marks which state whether a listing of the files has succeeded since this start's has failed.
-	listingStream    media.StreamID
-	hasFailedListing bool
 }
 
-func (queue *fileQueue) startListing(env node.Environment, config Config) {
-	queue.env, queue.entries = env, make(map[chunkID]*entry)
-	owner := fmt.Sprintf("%016x-%04x-", uint64(segment.GetMeetingID(config.Meeting)), uint16(config.Speaker))
-	queue.namePrefix = "spool-" + owner
+// startListing finds the files with namePrefix, and passes the names of all others to noteOtherFile.
+func (queue *fileQueue) startListing(env node.Environment, namePrefix string, noteOtherFile func(name string)) {
+	queue.env, queue.entries, queue.namePrefix = env, make(map[chunkID]*entry), namePrefix
 	queue.startNonce = env.Random.Uint32()
 	queue.startID = fmt.Sprintf("%08x%08x", uint32(env.GetWallTime().Unix()), queue.startNonce)
 	if env.Disk == nil {
 		return
 	}
-	queue.isListing, queue.keepsEarlierFiles = true, config.GetAirState != nil
-	if queue.keepsEarlierFiles {
-		queue.marks.name = MarkFileNamePrefix + owner + queue.startID
-	}
-	queue.listingStream = media.StreamID{Speaker: config.Speaker, Epoch: getStartEpoch(queue.startID + "-"), Kind: recording.SpoolStartKind}
+	queue.isListing = true
 	env.Disk.Submit(node.DiskRequest{Operation: node.DiskList}, func(now clock.Instant, result node.DiskResult) {
 		queue.isListing, queue.startTime = false, now
-		queue.noteDiskResult("list", result.Err)
-		if queue.hasFailedListing = result.Err != nil; queue.hasFailedListing {
+		if queue.noteDiskResult("list", result.Err); result.Err != nil {
 			queue.noteDamage(queue.namePrefix+"*", result.Err)
 		}
 		var earlier []*file
 		for _, info := range result.Files {
 			if strings.HasPrefix(info.Name, queue.namePrefix) && strings.HasSuffix(info.Name, ".seg") {
-				start := media.StreamID{Speaker: config.Speaker, Epoch: getStartEpoch(info.Name), Kind: recording.SpoolStartKind}
-				queue.earlierStarts.AddCounter(start, recording.ReadStartCounter)
-				earlier = append(earlier, &file{name: info.Name, start: start, unsavedBytes: max(info.SizeBytes, 1), isOnDisk: true})
-			} else if strings.HasPrefix(info.Name, MarkFileNamePrefix+owner) {
-				queue.loadMarkFile(info.Name)
+				earlier = append(earlier, &file{name: info.Name, unsavedBytes: max(info.SizeBytes, 1), isOnDisk: true})
+			} else {
+				noteOtherFile(info.Name)
 			}
 		}
 		queue.files = append(earlier, queue.files...)
 	})
+}
+
+// canBeOnAir counts all of an offline epoch as on air, because only the control log can tell.
+func canBeOnAir(chunk media.Chunk) bool {
+	header, _, _ := media.ParseBody(chunk.Body)
+	return header.Mark == media.OnAir || chunk.Stream.Epoch.IsOffline()
 }
 
 func (queue *fileQueue) noteDiskResult(operation string, err error) {
@@ -167,9 +143,7 @@ func (queue *fileQueue) addChunk(now clock.Instant, chunk media.Chunk, captureTi
 		current.minCaptureTime = captureTime
 	}
 	current.lastAddTime, current.hasUnwrittenEntries = now, true
-	if current.addedBytes += int64(segment.RecordOverheadBytes + len(chunk.Body)); canBeOnAir(chunk) {
-		current.onAirBytes = current.addedBytes
-	}
+	current.addedBytes += int64(segment.RecordOverheadBytes + len(chunk.Body))
 	queue.addEntry(&entry{chunk: chunk, file: current, addTime: now, captureTime: captureTime, lastSendTime: now})
 }
 
@@ -232,22 +206,11 @@ func (queue *fileQueue) removeFile(name string) {
 	queue.env.Disk.Submit(node.DiskRequest{Operation: node.DiskRemove, Name: name}, func(clock.Instant, node.DiskResult) {})
 }
 
-// releaseEarlierFiles ends keepsEarlierFiles.
-func (queue *fileQueue) releaseEarlierFiles() {
-	for _, name := range queue.keptNames {
-		queue.removeFile(name)
-	}
-	queue.keepsEarlierFiles, queue.keptNames = false, nil
-}
-
 func (queue *fileQueue) discardAll() {
 	for _, target := range queue.files {
 		queue.dropFile(target)
 	}
 	queue.files = nil
-	queue.marks.written, queue.marks.previous = nil, nil
-	queue.removeMarkFile()
-	queue.releaseEarlierFiles()
 }
 
 // maintainFiles removes saved files, keeps memory within its bound, and starts the next read or write.
@@ -270,9 +233,6 @@ func (queue *fileQueue) maintainFiles(now clock.Instant) {
 		isResident := isInBacklog || index < backlogFileCount
 		switch {
 		case isClosed && target.unsavedCount == 0:
-			if queue.keepsEarlierFiles && target.firstAddTime == 0 && target.isOnDisk {
-				queue.keptNames, target.isOnDisk = append(queue.keptNames, target.name), false
-			}
 			queue.dropFile(target)
 		case index < len(queue.files)-maxFileCount:
 			queue.hasOverflowed = true
@@ -346,9 +306,6 @@ func (queue *fileQueue) loadFile(target *file) {
 		if err = cmp.Or(result.Err, err); err != nil {
 			queue.noteDiskResult("read", err)
 			queue.noteDamage(target.name, err)
-			if target.firstAddTime == 0 {
-				queue.unreadableStarts.AddCounter(target.start, recording.UnreadStartCounter)
-			}
 			target.isOnDisk = false // Leaves the file for the next start.
 			queue.discardedCount += uint64(max(expectedCount, 1))
 			return
@@ -358,9 +315,6 @@ func (queue *fileQueue) loadFile(target *file) {
 		}
 		for _, chunk := range contents.Chunks {
 			queue.addEntry(&entry{chunk: chunk, file: target, isWritten: true})
-			if target.firstAddTime == 0 {
-				queue.noteEarlierChunk(chunk)
-			}
 		}
 		queue.discardedCount += uint64(max(expectedCount-target.unsavedCount, 0))
 	})
@@ -386,7 +340,7 @@ func (queue *fileQueue) writeFile(now clock.Instant, target *file) {
 		request.Data = segment.AppendHeader(nil, target.salt)
 	}
 	request.Data = target.appendRecords(request.Data)
-	addedBytes, onAirPrefixes := target.addedBytes, target.getOnAirPrefixes()
+	addedBytes := target.addedBytes
 	target.isOnDisk, queue.isBusy = true, true
 	if target == queue.current {
 		queue.nextWriteTime = now.Add(WriteInterval)
@@ -400,9 +354,6 @@ func (queue *fileQueue) writeFile(now clock.Instant, target *file) {
 		target.hasUnwrittenEntries = err != nil || target.addedBytes != addedBytes
 		if err != nil {
 			queue.nextWriteTime = now.Add(writeRetryInterval)
-		} else {
-			target.syncedBytes = addedBytes
-			queue.marks.written.AddSet(onAirPrefixes)
 		}
 	})
 }
@@ -448,11 +399,6 @@ func (queue *fileQueue) getMaxUnwrittenBytes() (total int64) {
 		}
 	}
 	return total
-}
-
-// canLoseOnAirChunk reports whether a crash can lose an unsaved chunk for which canBeOnAir is true.
-func (source *file) canLoseOnAirChunk() bool {
-	return source.hasUnwrittenOnAirEntries() && source.onAirBytes > source.syncedBytes
 }
 
 func (source *file) hasUnwrittenOnAirEntries() bool {

@@ -73,7 +73,7 @@ func (spool *Spool) ReplaceProvisionalChunks(now clock.Instant, addChunks, noteR
 	queue.openFile(now, target)
 	addChunks()
 	queue.current, provisional.file, provisional.hasFailed, target.isOnDisk = nil, nil, false, true
-	data, onAirPrefixes := target.appendRecords(segment.AppendHeader(nil, target.salt)), target.getOnAirPrefixes()
+	data := target.appendRecords(segment.AppendHeader(nil, target.salt))
 	queue.env.Disk.Submit(node.DiskRequest{Operation: node.DiskReplace, Name: target.name, Data: data}, func(_ clock.Instant, result node.DiskResult) {
 		queue.noteDiskResult("write", result.Err)
 		target.needsRewrite, target.hasUnwrittenEntries = result.Err != nil, result.Err != nil
@@ -83,7 +83,6 @@ func (spool *Spool) ReplaceProvisionalChunks(now clock.Instant, addChunks, noteR
 			}
 		}
 		if result.Err == nil {
-			queue.marks.written.AddSet(onAirPrefixes)
 			finishReplacement(now, result)
 		} else { // A full disk still permits a removal.
 			queue.env.Disk.Submit(node.DiskRequest{Operation: node.DiskRemove, Name: target.name}, finishReplacement)

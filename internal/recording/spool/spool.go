@@ -14,6 +14,7 @@ package spool
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -35,7 +36,7 @@ const (
 	narrowDivisor = 4
 	// idlePollInterval keeps the servers' health current while every chunk is saved.
 	idlePollInterval = 200 * time.Millisecond
-	// savedReportInterval is the time between polls that tell the servers which chunks are saved.
+	// savedReportInterval is the time between polls that tell the servers which chunks are saved, and repeat the closing records.
 	savedReportInterval = time.Second
 	// serverTimeout is the silence after which a server no longer counts as a holder of any chunk.
 	serverTimeout = 500 * time.Millisecond
@@ -58,15 +59,11 @@ type Config struct {
 	// IsUplinkNarrow reports whether the uplink has little room beside audio. Polls and yielding resends then take
 	// 1/narrowDivisor of their rates. It may be nil.
 	IsUplinkNarrow func() bool
-	// GetAirState tells whether a frame that is captured now can be on air. If it is nil, polls have no recording.OnAirReport.
-	GetAirState func() recording.AirState
-	// GetBacklogEpoch returns the current epoch if frames from a time on air that has ended can still be added, or else 0. It may be nil.
-	GetBacklogEpoch func() media.Epoch
-	// GetPreviousEpoch returns the latest epoch of the previous start on this disk, or 0. It may be nil.
-	GetPreviousEpoch func() media.Epoch
-	// IsOwnEpoch reports whether a start on this disk has had epoch. It may be nil.
-	IsOwnEpoch func(epoch media.Epoch) bool
-	// HasEarlierLoss is true if an earlier start had chunks that reached no disk. Its files then do not show where its media ended.
+	// GetInput describes the program's source. If it is nil, the spool keeps no recording.ClosingRecord.
+	GetInput func(now clock.Instant) Input
+	// GetPreviousEpoch, beside GetInput, returns the last epoch of the previous start on this disk, or 0. isKnown is false while that is being read.
+	GetPreviousEpoch func() (epoch media.Epoch, isKnown bool)
+	// HasEarlierLoss is true if an earlier start had chunks that reached no disk.
 	HasEarlierLoss bool
 	// NoteAcknowledgment reports that a server holds the chunks durably. It may be nil.
 	NoteAcknowledgment func(now clock.Instant, server int, stream media.StreamID, firstCounter, endCounter uint32)
@@ -94,7 +91,7 @@ type Status struct {
 	// DamagedFileCount is the number of the spool's files that were damaged, torn or unreadable. How many
 	// chunks they lost is unknown.
 	DamagedFileCount int
-	// IsAirStatePending is true until two servers have stored the current result of Config.GetAirState.
+	// IsAirStatePending is true until two servers have stored each recording.ClosingRecord in its current state.
 	IsAirStatePending bool
 	// HasAbandonedSource is true if another program of this speaker has stopped on air, and its spool has not reached the servers.
 	HasAbandonedSource bool
@@ -150,11 +147,12 @@ type serverState struct {
 
 // Spool tracks a speaker's chunks until they are saved.
 type Spool struct {
-	config  Config
-	files   fileQueue
-	pacer   resendPacer
-	air     airReporter
-	servers []serverState
+	config       Config
+	files        fileQueue
+	pacer        resendPacer
+	closings     closingLog
+	closingFiles closingFiles
+	servers      []serverState
 	// live and backlog are the entries that the latest polls covered, oldest first.
 	live, backlog                             []*entry
 	nextPollTime, resendTime, savedReportTime clock.Instant
@@ -172,7 +170,9 @@ type Spool struct {
 // disk it keeps unsaved chunks in memory only.
 func New(now clock.Instant, env node.Environment, config Config) *Spool {
 	spool := &Spool{config: config, servers: make([]serverState, config.ServerCount), nextPollTime: now, resendTime: clock.Never}
-	spool.files.startListing(env, config)
+	owner := fmt.Sprintf("%016x-%04x-", uint64(segment.GetMeetingID(config.Meeting)), uint16(config.Speaker))
+	spool.closingFiles = closingFiles{env: env, speaker: config.Speaker, namePrefix: ClosingFileNamePrefix + owner}
+	spool.files.startListing(env, "spool-"+owner, spool.closingFiles.loadFile)
 	return spool
 }
 
@@ -204,7 +204,9 @@ func (spool *Spool) AddChunk(now clock.Instant, chunk media.Chunk, captureTime c
 		return
 	}
 	spool.files.addChunk(now, chunk, captureTime)
-	spool.reportChunk(now, chunk)
+	if spool.config.GetInput != nil {
+		spool.recordChunk(now, chunk)
+	}
 	spool.nextPollTime = min(spool.nextPollTime, now.Add(spool.getPollInterval()))
 }
 
@@ -235,8 +237,7 @@ func (spool *Spool) HandleMessage(now clock.Instant, server int, message []byte)
 		return
 	}
 	state := serverState{health: reply.Health, replyTime: now}
-	// Until the spool is read, the servers lack the report that can close the epoch. That of this disk's own can be only in the fallback region.
-	if epoch := reply.AbandonedEpoch; epoch != 0 && spool.air.hasReadSpool && (spool.config.IsOwnEpoch == nil || !spool.config.IsOwnEpoch(epoch)) {
+	if epoch := reply.AbandonedEpoch; epoch != 0 && spool.closings.isLoaded && spool.closings.findRecord(epoch) == nil {
 		state.abandonedSourceTime = cmp.Or(spool.servers[server].abandonedSourceTime, now)
 	}
 	spool.servers[server] = state
@@ -244,7 +245,7 @@ func (spool *Spool) HandleMessage(now clock.Instant, server int, message []byte)
 		spool.pacer = resendPacer{isFallback: isFallback} // The longer route is no queue.
 	}
 	spool.pacer.addReply(now, reply.SendTime)
-	spool.markReportDurable(server, reply)
+	spool.markRecordsDurable(server, reply.DurableRecords)
 	if reply.Health == recording.Deleted {
 		spool.discardIfDeleted(now)
 		return
@@ -335,8 +336,9 @@ func (spool *Spool) HandleTimeout(now clock.Instant) {
 	if now >= spool.getPollTime() {
 		spool.recheckDeferredChunks(now)
 		spool.files.maintainFiles(now)
-		spool.files.updateMarkFile(now)
-		spool.updateEarlierReport(now)
+		if spool.config.GetInput != nil {
+			spool.maintainRecords(now)
+		}
 		spool.pollServers(now)
 	}
 	if now >= spool.resendTime {
@@ -369,7 +371,10 @@ func (spool *Spool) pollServers(now clock.Instant) {
 }
 
 func (spool *Spool) sendPoll(now clock.Instant, window []*entry) {
-	poll := protocol.Poll{SendTime: now, OnAir: spool.takeOnAirReport(now)}
+	poll := protocol.Poll{SendTime: now}
+	if spool.closings.isLoaded && (now >= spool.savedReportTime || spool.closings.hasUnsavedRecord()) {
+		poll.Closings = spool.closings.selectPolledRecords()
+	}
 	for _, unsaved := range window {
 		poll.Chunks.AddCounter(unsaved.chunk.Stream, unsaved.chunk.Counter)
 	}
@@ -405,6 +410,12 @@ func (spool *Spool) getPollTime() clock.Instant {
 	return max(spool.nextPollTime, spool.GetEarliestSendTime())
 }
 
+// HasEarlierChunks reports whether chunks of an earlier start, or from before startTime, can be unsaved.
+func (spool *Spool) HasEarlierChunks(now, startTime clock.Instant) bool {
+	oldestTime, isOfEarlierStart := spool.files.getOldestCaptureTime(now)
+	return isOfEarlierStart || oldestTime < startTime
+}
+
 // GetStatus returns the state of the speaker's recording.
 func (spool *Spool) GetStatus(now clock.Instant) Status {
 	status := spool.status
@@ -412,7 +423,7 @@ func (spool *Spool) GetStatus(now clock.Instant) Status {
 	status.HasUnwrittenOnAirMedia = slices.ContainsFunc(spool.files.files, (*file).hasUnwrittenOnAirEntries)
 	status.DiscardedChunkCount, status.DiskError = spool.files.discardedCount, spool.files.diskError
 	status.DamagedFileCount, status.HasOverflowed = spool.files.damagedCount, spool.files.hasOverflowed
-	status.IsAirStatePending = spool.air.isPending || spool.getNextAirState(now) != spool.air.state
+	status.IsAirStatePending = spool.isAirStatePending(now)
 	status.HasAbandonedSource = spool.hasAbandonedSource(now)
 	oldestTime, isOfEarlierStart := spool.files.getOldestCaptureTime(now)
 	status.Lag = now.Sub(oldestTime)

@@ -108,7 +108,7 @@ func (log *meetingLog) getFileName(fileType segment.FileType) string {
 func (store *Store) writeLedger(log *meetingLog) {
 	ledger := segment.Ledger{Held: log.durable, Missing: log.getMissingChunks(), IsFinal: log.ledger.isFinal, Version1: log.ledger.version1}
 	if !log.isDeleted() {
-		ledger.Seal, ledger.IsRestored = log.seal.Seal, log.seal.isRestored
+		ledger.Seal, ledger.IsRestored = log.seal.Seal, log.restore.isRestored
 	}
 	request := node.DiskRequest{Operation: node.DiskRemove, Name: log.getFileName(segment.LedgerFile)}
 	if !ledger.IsEmpty() {

@@ -115,9 +115,7 @@ func (store *Store) handleListReply(now clock.Instant, sibling *siblingState, pa
 	sibling.isPassPartial = sibling.isPassPartial || page.IsPartial
 	sibling.isPassStale = sibling.isPassStale || page.IsStale
 	log := store.getMeeting(page.Meeting)
-	if page.IsRestored && !log.seal.isRestored {
-		log.seal.isRestored, log.ledger.isDirty = true, true
-	}
+	store.mergeRestoreState(sibling, log, page)
 	if lacked := log.getLackedChunks(page.Chunks); len(lacked) > 0 && !log.isDeleted() {
 		log.expectChunks(store.excludeUncopiedNotes(sibling, log, lacked))
 		if len(sibling.listing) == 0 || sibling.listing[len(sibling.listing)-1].log != log {

@@ -70,7 +70,7 @@ func (store *Store) recoverMetadata(now clock.Instant, names []segment.FileName,
 		} else {
 			var ledger segment.Ledger
 			ledger, err = segment.ParseLedger(result.Data)
-			log.seal = sealState{Seal: ledger.Seal, isRestored: ledger.IsRestored}
+			log.seal, log.restore.isRestored = sealState{Seal: ledger.Seal}, ledger.IsRestored
 			log.storedLedger = describeMetadata(result.Data, err)
 			log.expectChunks(ledger.Missing)
 			log.ledger.version1 = ledger.Version1

@@ -19,8 +19,6 @@ const sealDelay = 500 * time.Millisecond
 // sealState is a server's copy of one meeting's segment.Seal. It is stored in the ledger.
 type sealState struct {
 	segment.Seal
-	// isRestored is segment.Ledger.IsRestored.
-	isRestored bool
 	// isUnsent is true if the seal has changed since it was last sent to the other regions.
 	isUnsent bool
 	// overTime is when this process found that the meeting was over, or 0.
@@ -40,15 +38,16 @@ func (log *meetingLog) mergeSeal(other segment.Seal) {
 
 // sealSavedChunks adds the on-air chunks that a speaker counts as saved, which every disk of the region can have lost.
 func (log *meetingLog) sealSavedChunks(poll protocol.Poll) {
-	isFirstChunk := func(part ranges.Range) bool { return part.End == 1 } // A report has that chunk also if it was off air.
-	log.ledger.extent.unmarked.AddSet(slices.DeleteFunc(poll.Saved.GetIntersection(poll.OnAir.Chunks), isFirstChunk))
+	for _, record := range poll.Closings {
+		log.ledger.extent.unmarked.AddSet(poll.Saved.GetIntersection(record.Chunks))
+	}
 }
 
 // updateSeal adds the region's on-air media to the seal of log, and signs it once the meeting is over.
 func (store *Store) updateSeal(now clock.Instant, log *meetingLog) {
 	seal := &log.seal
 	if log.isDeleted() {
-		*seal = sealState{}
+		*seal, log.restore = sealState{}, restoreState{}
 		return
 	}
 	if store.isPhaseKnown && !store.isOver(log) {
@@ -75,33 +74,30 @@ func (store *Store) updateSeal(now clock.Instant, log *meetingLog) {
 		own.Generation++
 	}
 	// A signature also covers the chunks whose marks this process has not read. A restored region cannot read those that it has lost.
-	if len(own.Signers) > 0 && !seal.isRestored {
+	if len(own.Signers) > 0 && !log.restore.isRestored {
 		isNote := func(part ranges.Range) bool { return history.IsHistoryStream(part.Stream) }
 		own.Chunks = own.Chunks.GetUnion(log.ledger.extent.excludeChunksAfterEnd(slices.DeleteFunc(known, isNote)))
 	}
+	region := store.config.Deployment.Regions[store.config.ID.Region].Name
 	own.Origins = []segment.Origin{{
-		Region: segment.GetSignerID(store.config.Deployment.Regions[store.config.ID.Region].Name),
+		Region: segment.GetSignerID(region),
 		Chunks: own.Chunks.GetUnion(seal.GetChunksWithoutOrigin().GetIntersection(log.durable)),
 	}}
 	if store.isOver(log) {
-		own.Reports = log.ledger.extent.extent.GetClosingReports(seal.HasSeveralOrigins)
+		for _, record := range log.ledger.extent.extent.GetClosingRecords() {
+			if seal.HasOtherRegion(region, record.Speaker) {
+				own.Closings = append(own.Closings, record)
+			}
+		}
 	}
 	log.mergeSeal(own)
-}
-
-// detectRestore sets isRestored if Config.IsLostInRestore holds, unless the region signed log before it lost its disks.
-func (store *Store) detectRestore(log *meetingLog) {
-	region := store.config.Deployment.Regions[store.config.ID.Region].Name
-	if !log.seal.isRestored && !log.seal.HasRegion(region) && store.config.IsLostInRestore != nil && store.config.IsLostInRestore(log.id) {
-		log.seal.isRestored, log.ledger.isDirty = true, true
-	}
 }
 
 // selectSigners returns the region if the seal of log lists every chunk that was saved before savedTime, and otherwise at most
 // this server. Such a chunk was on two servers, so that needs the lists of all servers, or of all but one if none of those is stale.
 func (store *Store) selectSigners(log *meetingLog, savedTime clock.Instant) []segment.SignerID {
 	region := store.config.Deployment.Regions[store.config.ID.Region].Name
-	if store.detectRestore(log); log.seal.isRestored {
+	if store.detectRestore(log); log.restore.isRestored {
 		region = segment.GetRestoredName(region)
 	}
 	getServerSigner := func(index int) segment.SignerID { return segment.GetSignerID(region + "/" + strconv.Itoa(index)) }

@@ -19,7 +19,7 @@ func (store *Store) answerListRequest(now clock.Instant, sibling int, request pr
 	if index, isFound := store.findMeeting(request.Cursor.Meeting); index < len(store.meetings) {
 		log := store.meetings[index]
 		reply.Meeting, reply.HasMoreMeetings, reply.Chunks = log.id, index+1 < len(store.meetings), log.durable
-		reply.IsRestored = log.seal.isRestored
+		reply.IsRestored, reply.RefillsReceiver = log.restore.isRestored, log.restore.refilledSibling != nil && log.restore.refilledSibling.index == sibling
 		if isFound && request.Cursor != (protocol.Cursor{Meeting: log.id}) {
 			reply.Chunks = log.durable.GetRangesAfter(request.Cursor.Stream, request.Cursor.Counter)
 		} else {

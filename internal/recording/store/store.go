@@ -86,6 +86,7 @@ type meetingLog struct {
 	firstNewSequence uint32
 	ledger           ledgerState
 	seal             sealState
+	restore          restoreState
 	tombstone        segment.Tombstone
 	// durablyDeleted has the chunks of the tombstone on the disk.
 	durablyDeleted ranges.Set
@@ -201,7 +202,8 @@ func (store *Store) HandleSpeakerMessage(now clock.Instant, speaker media.Speake
 	switch request := parsed.(type) {
 	case protocol.Poll:
 		isForeign := func(part ranges.Range) bool { return part.Stream.Speaker != speaker }
-		if !slices.ContainsFunc(slices.Concat(request.Chunks, request.Saved, request.OnAir.Chunks, request.OnAir.EarlierChunks), isForeign) {
+		isForeignRecord := func(record recording.ClosingRecord) bool { return record.Speaker != speaker }
+		if !slices.ContainsFunc(slices.Concat(request.Chunks, request.Saved), isForeign) && !slices.ContainsFunc(request.Closings, isForeignRecord) {
 			return store.answerPoll(now, speaker, request)
 		}
 	case protocol.Resend:
@@ -217,7 +219,12 @@ func (store *Store) HandleSpeakerMessage(now clock.Instant, speaker media.Speake
 func (store *Store) answerPoll(now clock.Instant, speaker media.SpeakerID, poll protocol.Poll) []byte {
 	store.current.expectChunks(poll.Saved)
 	store.current.sealSavedChunks(poll)
-	store.recorder.NoteOnAirReport(now, poll.OnAir)
+	var durableRecords []protocol.RecordVersion
+	for _, record := range poll.Closings {
+		if store.current.isDeleted() || store.recorder.NoteClosingRecord(now, record, store.current.durable, store.current.tombstone.Chunks) {
+			durableRecords = append(durableRecords, protocol.RecordVersion{Epoch: record.Epoch, Version: record.Version})
+		}
+	}
 	store.buffer = protocol.Acknowledgment{
 		SendTime: poll.SendTime,
 		Health:   store.getHealth(now),
@@ -225,8 +232,8 @@ func (store *Store) answerPoll(now clock.Instant, speaker media.SpeakerID, poll 
 		Durable: poll.Chunks.GetIntersection(store.current.durable).GetUnion(poll.Chunks.GetIntersection(store.current.durablyDeleted)),
 		Missing: poll.Chunks.GetDifference(store.current.accepted),
 
-		IsReportDurable: store.current.isDeleted() || store.recorder.HasDurableReports(store.current.durable),
-		AbandonedEpoch:  store.current.ledger.extent.extent.FindAbandonedEpoch(speaker),
+		DurableRecords: durableRecords,
+		AbandonedEpoch: store.current.ledger.extent.extent.FindAbandonedEpoch(speaker),
 	}.AppendEncoding(store.buffer[:0])
 	return store.buffer
 }
@@ -330,7 +337,7 @@ func (store *Store) GetInventory(meeting string) Inventory {
 	log := store.peekMeeting(segment.GetMeetingID(meeting))
 	inventory := Inventory{
 		Acknowledged: log.durable.GetUnion(log.getMissingChunks()), Deleted: slices.Clone(log.tombstone.Chunks),
-		IsRestored: log.seal.isRestored, IsOver: store.isOver(log),
+		IsRestored: log.restore.isRestored, IsOver: store.isOver(log),
 	}
 	inventory.Seal.MergeSeal(log.seal.Seal)
 	return inventory

@@ -9,7 +9,7 @@ import (
 	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/media"
-	"example.com/meshrelay/internal/testbed/knownbug"
+	"example.com/meshrelay/internal/recording/history"
 )
 
 const guestSubject = "guest-0123abcd"
@@ -76,6 +76,9 @@ func TestGuestWhoReachedAServerKeepsTheirOfflineMedia(t *testing.T) {
 			cluster.command(0, endMeeting, 2*time.Second)
 			guest.setOffline(false)
 			cluster.RunFor(2 * resendTime)
+			if name == "a restart offline" {
+				cluster.acceptGaps(history.Crash)
+			}
 			result := cluster.exportBackups(cluster.takeBackups())
 			result.checkStatus(archive.Complete, "")
 			result.checkFrames(result.speakers, "the export", startTime+time.Second, returnTime-time.Second, media.Audio)
@@ -83,7 +86,7 @@ func TestGuestWhoReachedAServerKeepsTheirOfflineMedia(t *testing.T) {
 	}
 }
 
-// The servers get the same packets from a speaker who then publishes offline, whose export must be unverified.
+// The servers get the same packets from a speaker who then publishes offline, so a producer must accept the departure.
 func TestExportIsCompleteAfterASpeakerWithoutMediaHasLeftOnAir(t *testing.T) {
 	cluster, _ := startShow(t, 1)
 	publisher := cluster.speakers[1]
@@ -94,7 +97,7 @@ func TestExportIsCompleteAfterASpeakerWithoutMediaHasLeftOnAir(t *testing.T) {
 	publisher.killProcess()
 	cluster.RunFor(3 * time.Second)
 	cluster.command(0, endMeeting, 2*time.Second)
+	cluster.acceptGaps(history.NoFinalRecord)
 	result := cluster.exportBackups(cluster.takeBackups())
-	cluster.t = knownbug.ExpectFailure(t, "n-absent2", `^the export is unverified with the problems \["speaker \\"speaker-1\\" was on air [^"]*"\], expected complete`)
 	result.checkStatus(archive.Complete, "")
 }

@@ -10,7 +10,7 @@ import (
 	"example.com/meshrelay/internal/protocol/media"
 )
 
-const absentSpeakerProblem = "without media or a connection"
+const absentSpeakerProblem = "without a connection at the end of that time"
 
 func TestBackupFromBeforeAResendIsNotComplete(t *testing.T) {
 	cluster, _ := startShow(t, 1)
@@ -63,7 +63,7 @@ func TestBackupNamesASpeakerWithoutMediaOnlyIfDisconnectedOnAir(t *testing.T) {
 			cluster.command(1, endMeeting, 2*time.Second)
 			expected, problem := archive.Complete, ""
 			if isOffline {
-				expected, problem = archive.Unverified, absentSpeakerProblem
+				expected, problem = archive.Unverified, "was on air or had unsent media"
 			}
 			cluster.exportBackups(cluster.takeBackups()).checkStatus(expected, problem)
 			cluster.checkBackupStatus(0, expected)

@@ -11,9 +11,10 @@ import (
 	"example.com/meshrelay/internal/base/record"
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/recording/history"
 )
 
-func TestRestartClosesAnEpochThatLeftAnEmptySpoolButNotALostOne(t *testing.T) {
+func TestRestartSendsTheRecordOfAnEpochThatLeftAnEmptySpoolButNotALostOne(t *testing.T) {
 	for name, expected := range map[string]archive.Status{"empty": archive.Complete, "lost": archive.Unverified} {
 		t.Run(name, func(t *testing.T) {
 			cluster, _ := startShow(t, 1)
@@ -33,6 +34,9 @@ func TestRestartClosesAnEpochThatLeftAnEmptySpoolButNotALostOne(t *testing.T) {
 			publisher.startProgram()
 			cluster.RunFor(3 * time.Second)
 			cluster.command(0, endMeeting, 3*time.Second)
+			if name == "empty" {
+				cluster.acceptGaps(history.Crash)
+			}
 			cluster.exportBackups(cluster.takeBackups()).checkStatus(expected, "")
 			cluster.checkBackupStatus(0, expected)
 		})
@@ -51,11 +55,11 @@ func TestRestartDoesNotCloseAnEpochWhoseLastSpoolFileIsUnreadable(t *testing.T) 
 	intact := files[lastName]
 	files[lastName] = record.Format{Magic: "MRSG", Version: 99}.AppendHeader(nil, 1)
 	publisher.setOffline(false)
-	for _, expected := range []archive.Status{archive.Unverified, archive.Complete} {
+	for _, expected := range []history.GapCause{history.UnsentChunks, history.Crash} {
 		publisher.disk.RestoreSnapshot(files)
 		publisher.startProgram()
 		cluster.RunFor(2 * resendTime)
-		cluster.exportBackups(cluster.takeBackups()).checkStatus(expected, "")
+		cluster.checkGaps(expected)
 		publisher.killProcess()
 		files = publisher.disk.TakeSnapshot()
 		files[lastName] = intact

@@ -10,6 +10,7 @@ import (
 	"example.com/meshrelay/internal/app/export"
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/recording/history"
 	"example.com/meshrelay/internal/recording/segment"
 	"example.com/meshrelay/internal/testbed/simulator/disk"
 	"example.com/meshrelay/internal/testbed/testutil"
@@ -111,6 +112,9 @@ func TestBackupIsCompleteOnceItsSpeakerCanResendNothing(t *testing.T) {
 			cluster, _ := startShow(t, 1)
 			leaveStage(cluster, cluster.speakers[1])
 			cluster.command(0, endMeeting, 2*time.Second)
+			if name == "restarted on air" {
+				cluster.acceptGaps(history.Crash)
+			}
 			cluster.exportBackups(cluster.takeBackups()).checkStatus(archive.Complete, "")
 		})
 	}
@@ -298,6 +302,9 @@ func TestLateResendExtendsTheSeal(t *testing.T) {
 			cluster.speakers[1].setOffline(false)
 			cluster.RunFor(2 * resendTime)
 			cluster.speakers[1].cutPower()
+			if name == "at a restart" {
+				cluster.acceptGaps(history.Crash)
+			}
 			current := cluster.exportAll()
 			current.checkFrames(current.speakers, "the export of the servers", endTime-2*time.Second, endTime-time.Second, media.Audio)
 			cluster.exportBackups(append(backups, cluster.takeBackups()[5])).checkStatus(archive.Incomplete, missingAudioProblem)

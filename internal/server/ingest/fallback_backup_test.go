@@ -11,15 +11,15 @@ import (
 )
 
 // The speaker's region is lost for a while. The speaker stops on air unless it sees the end.
-func TestOnlyTheBackupOfASpeakersLastRegionAwaitsThatSpeaker(t *testing.T) {
+func TestBackupsOfBothRegionsOfASpeakerAwaitItsRecord(t *testing.T) {
 	for _, test := range []struct {
 		hasReturned, seesEnd          bool
 		expectedOwn, expectedFallback archive.Status
 	}{
 		{true, true, archive.Complete, archive.Complete},
-		{true, false, archive.Unverified, archive.Complete},
+		{true, false, archive.Unverified, archive.Unverified},
 		{false, true, archive.Complete, archive.Complete},
-		{false, false, archive.Complete, archive.Unverified},
+		{false, false, archive.Unverified, archive.Unverified},
 	} {
 		t.Run(fmt.Sprintf("hasReturned=%t,seesEnd=%t", test.hasReturned, test.seesEnd), func(t *testing.T) {
 			config := getDefaultConfig()

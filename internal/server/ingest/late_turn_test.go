@@ -9,6 +9,7 @@ import (
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/recording/history"
 )
 
 // runTurnWithoutFrames ends a meeting after a turn of 3 s in which the encoder, which has run backstage for leadDuration, sent nothing.
@@ -57,7 +58,9 @@ func TestExportIsCompleteOnceAnEncoderThatSentNothingOnAirHasGone(t *testing.T) 
 			publisher.cutPower()
 			publisher.startProgram()
 		}
-		cluster.RunFor(resendTime)
+		if cluster.RunFor(resendTime); seed/2%2 == 1 {
+			cluster.acceptGaps(history.Crash)
+		}
 		cluster.exportAll().checkStatus(archive.Complete, "")
 	})
 }

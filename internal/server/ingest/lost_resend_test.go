@@ -29,8 +29,8 @@ func TestGuestWhoReturnsAfterTheirTokenHasExpiredResendsTheirTurn(t *testing.T) 
 	result.checkStatus(archive.Complete, "")
 }
 
-// Afterwards the disk equals that of a start that captured nothing.
-func TestSpoolThatIsDeletedWithItsMarkFileKeepsTheExportUnverified(t *testing.T) {
+// Afterwards only the epoch log tells of that start.
+func TestSpoolThatIsDeletedWithItsRecordsKeepsTheExportUnverified(t *testing.T) {
 	cluster, _ := startShow(t, 1)
 	publisher := cluster.speakers[1]
 	runOfflineTurn(cluster, 5*time.Second)
@@ -38,11 +38,10 @@ func TestSpoolThatIsDeletedWithItsMarkFileKeepsTheExportUnverified(t *testing.T)
 	cluster.command(0, endMeeting, 2*time.Second)
 	files := publisher.disk.TakeSnapshot()
 	maps.DeleteFunc(files, func(name string, _ []byte) bool {
-		return strings.HasSuffix(name, ".seg") || strings.HasPrefix(name, spool.MarkFileNamePrefix)
+		return strings.HasSuffix(name, ".seg") || strings.HasPrefix(name, spool.ClosingFileNamePrefix)
 	})
 	publisher.disk.RestoreSnapshot(files)
 	publisher.startIdleProgram(2 * resendTime)
 	result := cluster.exportBackups(cluster.takeBackups())
-	cluster.t = knownbug.ExpectFailure(t, "n-spool7", `^the export is complete with the problems \[\], expected unverified`)
 	result.checkStatus(archive.Unverified, "")
 }

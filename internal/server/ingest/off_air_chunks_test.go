@@ -35,14 +35,21 @@ func TestBackupsAreCompleteAfterAnEpochThatFollowsTheEndInTwoRegions(t *testing.
 	}
 }
 
-func TestDamagedSpoolKeepsASpeakerUnfinishedOnlyIfTheLogHasThatTimeOnAir(t *testing.T) {
-	for wasOnStage, expected := range map[bool]archive.Status{false: archive.Complete, true: archive.Unverified} {
-		t.Run(fmt.Sprint("wasOnStage=", wasOnStage), func(t *testing.T) {
+// A program that knows that it is backstage marks its frames, so no file would have them. An offline start leaves that to the control log.
+func TestDamagedSpoolKeepsASpeakerUnfinishedOnlyIfTheLostChunksCanBeOnAir(t *testing.T) {
+	for _, test := range []struct {
+		wasOnStage, startsOffline bool
+		expected                  archive.Status
+	}{{false, false, archive.Complete}, {true, false, archive.Complete}, {false, true, archive.Complete}, {true, true, archive.Unverified}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			wasOnStage, expected := test.wasOnStage, test.expected
 			cluster, _ := startShow(t, 1)
 			publisher := cluster.speakers[1]
 			cluster.command(0, moveBackstage, 12*time.Second)
-			publisher.setOffline(true)
-			cluster.RunFor(3 * time.Second)
+			if publisher.setOffline(true); test.startsOffline {
+				publisher.restartOffline()
+			}
+			cluster.RunFor(5 * time.Second)
 			earlier := publisher.disk.TakeSnapshot()
 			if wasOnStage {
 				cluster.command(0, moveOnStage, time.Second)

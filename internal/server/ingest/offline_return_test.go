@@ -5,33 +5,62 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/app/archive"
-	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/recording/history"
 	"example.com/meshrelay/internal/testbed/knownbug"
 )
 
-// No server gets a packet of the speaker after it has left, so the two cases give the servers the same input.
-func TestExportTellsWhetherASpeakerWhoLeftOnAirPublishedOffline(t *testing.T) {
-	for name, expected := range map[string]archive.Status{"stays away": archive.Complete, "publishes offline": archive.Unverified} {
+// No server gets a packet of the speaker after it has left, so the two cases give the servers the same input until it returns.
+func TestExportWaitsForASpeakerWhoLeftOnAir(t *testing.T) {
+	for name, publishesOffline := range map[string]bool{"stays away": false, "publishes offline": true} {
 		t.Run(name, func(t *testing.T) {
 			cluster, _ := startShow(t, 1)
 			publisher := cluster.speakers[1]
-			publisher.filterFrame = func(*media.Frame) bool { return false }
-			publisher.process.runTask(func(now clock.Instant) { publisher.machine.SetSourceConnected(now, false) })
-			cluster.RunFor(2 * time.Second)
-			publisher.killProcess()
-			if expected == archive.Unverified {
-				publisher.filterFrame = nil
-				publisher.setOffline(true)
+			publisher.leaveAndStop()
+			if publisher.setOffline(true); publishesOffline {
 				publisher.startProgram()
 			}
 			cluster.RunFor(5 * time.Second)
+			endTime := cluster.command(0, endMeeting, 3*time.Second)
+			cluster.checkGaps(history.NoFinalRecord)
+			cluster.checkBackupStatus(0, archive.Unverified)
+
+			if publishesOffline {
+				publisher.leaveAndStop()
+			}
+			publisher.startIdleProgram(2 * resendTime)
+			if result := cluster.exportAll(); publishesOffline {
+				result.checkFrames(result.speakers, "the export", endTime-3*time.Second, endTime-time.Second, media.Audio)
+			}
+		})
+	}
+}
+
+// In both cases no server has a packet of the program that publishes, and no record names it.
+func TestExportWaitsForAProgramThatNoRecordNames(t *testing.T) {
+	for name, publishOffline := range map[string]func(cluster *cluster){
+		"a speaker whom no command names": func(cluster *cluster) {
+			cluster.speakers[1].setOffline(true)
+			cluster.startSpeakers()
+		},
+		"another computer than that of the final record": func(cluster *cluster) {
+			publisher := cluster.speakers[1]
+			cluster.startSpeakers()
+			publisher.leaveAndStop()
+			publisher.restartOffline()
+			cluster.RunFor(5 * time.Second)
+			publisher.killProcess()
+			publisher.disk.RestoreSnapshot(nil)
+			publisher.reconnect()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster := newCluster(t, getSingleRegionConfig(2))
+			publishOffline(cluster)
 			cluster.command(0, endMeeting, 3*time.Second)
 			result := cluster.exportBackups(cluster.takeBackups())
-			if expected == archive.Unverified {
-				cluster.t = knownbug.ExpectFailure(t, "n-offline1", `^the export is complete with the problems \[\], expected unverified`)
-			}
-			result.checkStatus(expected, "")
+			cluster.t = knownbug.ExpectFailure(t, "n-offline1", `^the export is complete with the problems \[\], expected unverified`)
+			result.checkStatus(archive.Unverified, "")
 		})
 	}
 }

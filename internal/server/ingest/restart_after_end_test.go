@@ -1,8 +1,6 @@
 package ingest_test
 
 import (
-	"maps"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -12,6 +10,7 @@ import (
 	"example.com/meshrelay/internal/base/record"
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/recording/history"
 )
 
 // startIdleProgram starts a program without a source, and runs it for duration.
@@ -38,6 +37,7 @@ func TestStartAfterTheEndDatesAnEpochThatNoServerSaw(t *testing.T) {
 	publisher.killProcess()
 	cluster.command(0, endMeeting, 2*time.Second)
 	publisher.startIdleProgram(2 * resendTime)
+	cluster.acceptGaps(history.Crash)
 	result := cluster.exportBackups(cluster.takeBackups())
 	result.checkStatus(archive.Complete, "")
 	result.checkFrames(result.speakers, "the export", reconnectionTime+time.Second, reconnectionTime+4*time.Second, media.Audio)
@@ -56,7 +56,7 @@ func TestStartAfterTheEndClearsAnAbsentSpeaker(t *testing.T) {
 	cluster.exportBackups(cluster.takeBackups()).checkStatus(archive.Complete, "")
 }
 
-func TestStartAfterTheEndWithAnUnreadableSpoolClearsNoAbsentSpeaker(t *testing.T) {
+func TestStartAfterTheEndWithAnUnreadableRecordClearsNoAbsentSpeaker(t *testing.T) {
 	cluster, _ := startShow(t, 1)
 	publisher := cluster.speakers[1]
 	cluster.command(0, moveBackstage, 2*time.Second)
@@ -65,10 +65,10 @@ func TestStartAfterTheEndWithAnUnreadableSpoolClearsNoAbsentSpeaker(t *testing.T
 	cluster.command(0, moveOnStage, 2*time.Second)
 	cluster.command(0, endMeeting, 2*time.Second)
 	files := publisher.disk.TakeSnapshot()
-	files[slices.Max(slices.Collect(maps.Keys(files)))] = record.Format{Magic: "MRSG", Version: 99}.AppendHeader(nil, 1)
+	files[listClosingFiles(files)[0]] = record.Format{Magic: "MRCL", Version: 99}.AppendHeader(nil, 1)
 	publisher.disk.RestoreSnapshot(files)
 	publisher.startIdleProgram(2 * resendTime)
-	cluster.exportBackups(cluster.takeBackups()).checkStatus(archive.Unverified, absentSpeakerProblem)
+	cluster.exportBackups(cluster.takeBackups()).checkStatus(archive.Unverified, "lost its closing record")
 }
 
 func TestInterruptedResendIsNamedAsUnfinished(t *testing.T) {
@@ -99,12 +99,13 @@ func TestInterruptedResendIsNamedAsUnfinished(t *testing.T) {
 		t.Errorf("the export has the problems %q, expected one that names the unsent media", problems)
 	}
 	publisher.startIdleProgram(time.Minute)
+	cluster.acceptGaps(history.Crash)
 	result := cluster.exportBackups(cluster.takeBackups())
 	result.checkStatus(archive.Complete, "")
 	result.checkFrames(result.speakers, "the export", startTime+time.Second, startTime+39*time.Second, media.Audio)
 }
 
-func TestSecondCrashSoonAfterARestartLeavesNoOpenEpoch(t *testing.T) {
+func TestSecondCrashSoonAfterARestartLosesNoRecord(t *testing.T) {
 	for delay := 50 * time.Millisecond; delay <= time.Second; delay += 150 * time.Millisecond {
 		t.Run(delay.String(), func(t *testing.T) {
 			cluster, _ := startShow(t, 1)
@@ -116,6 +117,7 @@ func TestSecondCrashSoonAfterARestartLeavesNoOpenEpoch(t *testing.T) {
 				publisher.startIdleProgram(duration)
 			}
 			cluster.command(0, endMeeting, 3*time.Second)
+			cluster.acceptGaps(history.Crash)
 			cluster.checkBackupStatus(0, archive.Complete)
 		})
 	}
@@ -135,6 +137,7 @@ func TestResendAfterARestoreClosesTheEarlierEpochsOfItsProgram(t *testing.T) {
 	cluster.command(0, endMeeting, 3*time.Second)
 	cluster.restoreFirstRegion(cluster.copyBackups(cluster.takeBackups(), true))
 	publisher.startIdleProgram(2 * resendTime)
+	cluster.acceptGaps(history.Crash)
 	cluster.exportBackups(cluster.takeBackups()).checkStatus(archive.Complete, "")
 }
 

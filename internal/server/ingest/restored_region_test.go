@@ -1,12 +1,14 @@
 package ingest_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"example.com/meshrelay/internal/app/archive"
 	"example.com/meshrelay/internal/app/export"
 	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/recording/history"
 	"example.com/meshrelay/internal/testbed/simulator/disk"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
@@ -56,6 +58,7 @@ func TestBackupIsCompleteAfterAnOfflineStartAndACrash(t *testing.T) {
 	publisher.startProgram()
 	cluster.RunFor(startupTime)
 	cluster.command(0, endMeeting, 2*time.Second)
+	cluster.acceptGaps(history.Crash)
 	cluster.exportBackups(cluster.takeBackups()).checkStatus(archive.Complete, "")
 }
 
@@ -142,4 +145,23 @@ func TestOneSealedDirectoryOfThreeIsUnverified(t *testing.T) {
 	result := cluster.exportBackups(cluster.takeBackups()[:1])
 	result.checkStatus(archive.Unverified, "commands that were not read")
 	result.checkWhole(liveTime+time.Second, endTime-maxErrorBound)
+}
+
+func TestRestoreOfOneServerBesideRunningSiblingsKeepsTheExportComplete(t *testing.T) {
+	for restoredCount, expected := range map[int]archive.Status{1: archive.Complete, 2: archive.Unverified} {
+		t.Run(fmt.Sprint("restoredCount=", restoredCount), func(t *testing.T) {
+			cluster, _ := startShow(t, 1)
+			backups := cluster.copyBackups(cluster.takeBackups(), true)
+			cluster.RunFor(3 * time.Second)
+			for index, server := range cluster.servers[:restoredCount] {
+				server.killProcess()
+				server.disk.RestoreSnapshot(backups[index])
+				cluster.startServer(server)
+			}
+			cluster.RunFor(resendTime)
+			cluster.restartFirstRegionInTurn()
+			cluster.command(0, endMeeting, 3*time.Second)
+			cluster.exportBackups(cluster.takeBackups()).checkStatus(expected, "")
+		})
+	}
 }

@@ -5,9 +5,11 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/app/archive"
+	"example.com/meshrelay/internal/recording/history"
 )
 
-func TestSpoolThatIsReadInItsOwnRegionFinishesTheSpeakerInTheFallbackRegion(t *testing.T) {
+// The fallback region gets the speaker's records and none of its chunks.
+func TestRecordThatOnlyTheFallbackRegionGotKeepsTheOwnRegionsBackupUnverified(t *testing.T) {
 	config := getDefaultConfig()
 	config.speakerRegions = []int{0}
 	cluster := newCluster(t, config)
@@ -29,8 +31,10 @@ func TestSpoolThatIsReadInItsOwnRegionFinishesTheSpeakerInTheFallbackRegion(t *t
 	}
 	cluster.RunFor(10 * time.Second)
 	cluster.command(1, endMeeting, 4*time.Second)
-	cluster.checkBackupStatus(config.serverCount, archive.Unverified)
+	cluster.checkBackupStatus(0, archive.Unverified)
+	cluster.checkGaps(history.UnsentChunks)
 	publisher.restartWithFiles(intact)
-	cluster.checkBackupStatus(0, archive.Complete)
 	cluster.checkBackupStatus(config.serverCount, archive.Complete)
+	cluster.acceptGaps(history.Crash)
+	cluster.checkBackupStatus(0, archive.Complete)
 }

@@ -10,6 +10,7 @@ import (
 	"example.com/meshrelay/internal/app/archive"
 	"example.com/meshrelay/internal/base/record"
 	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/recording/history"
 	"example.com/meshrelay/internal/testbed/simulator/disk"
 )
 
@@ -58,6 +59,7 @@ func TestUnreadableOfflineSpoolKeepsTheExportUnverifiedUntilItIsRead(t *testing.
 			cluster.checkBackupStatus(0, archive.Unverified)
 
 			publisher.restartWithFiles(intact)
+			cluster.acceptGaps(history.Crash)
 			result := cluster.exportBackups(cluster.takeBackups())
 			result.checkStatus(archive.Complete, "")
 			result.checkFrames(result.speakers, "the export", startTime+time.Second, startTime+7*time.Second, media.Audio)
@@ -80,6 +82,7 @@ func TestUnreadableFileOfOneStartLeavesTheOtherStartsClosable(t *testing.T) {
 	publisher.startIdleProgram(2 * resendTime)
 	cluster.checkBackupStatus(0, archive.Unverified)
 	publisher.restartWithFiles(intact)
+	cluster.acceptGaps(history.Crash)
 	cluster.exportBackups(cluster.takeBackups()).checkStatus(archive.Complete, "")
 }
 
@@ -112,6 +115,7 @@ func checkResendBehindOffAirMedia(t *testing.T, backstageDuration time.Duration)
 	}
 	cluster.checkBackupStatus(0, archive.Unverified)
 	publisher.startIdleProgram(2 * time.Minute)
+	cluster.acceptGaps(history.Crash)
 	result := cluster.exportBackups(cluster.takeBackups())
 	result.checkStatus(archive.Complete, "")
 	result.checkFrames(result.speakers, "the export", startTime+time.Second, startTime+7*time.Second, media.Audio)

@@ -10,7 +10,7 @@ import (
 	"example.com/meshrelay/internal/testbed/demo/localcluster"
 )
 
-func TestFirefoxTabThatWasClosedOnAirLeavesACompleteExport(t *testing.T) {
+func TestFirefoxTabThatIsClosedOnAirClosesItsRecord(t *testing.T) {
 	runInParallel(t)
 	if !enterLAN(t) {
 		return
@@ -23,6 +23,7 @@ func TestFirefoxTabThatWasClosedOnAirLeavesACompleteExport(t *testing.T) {
 	publisher.waitForTrue(`!dispatchEvent(new Event("beforeunload", {cancelable: true}))`)
 	publisher.closeTab()
 	submitAction(t, newProducerClient(t, cluster), control.Action{Kind: control.EndMeeting})
+	acceptLoss(t, cluster, departureWarning) // The warning differs if the closing tab has not closed its record.
 
 	operatorLink := issueLink(t, cluster, auth.Claims{Subject: "operator", Role: auth.Operator})
 	waitUntil(t, func() error {

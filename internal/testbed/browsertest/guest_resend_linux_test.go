@@ -66,6 +66,7 @@ func checkGuestResend(t *testing.T, browser *browser, killPage func() *browser) 
 	submitAction(t, newProducerClient(t, cluster), control.Action{Kind: control.EndMeeting})
 	browser.openPage(link).execute(`const turns = new (await import("/assets/spool_directory.js")).SpoolDirectory("guest turns");
 		while ((await turns.listFiles()).length > 0) await new Promise((resolve) => setTimeout(resolve, 100))`)
+	acceptLoss(t, cluster, crashWarning)
 	directory, operatorLink := t.TempDir(), issueLink(t, cluster, auth.Claims{Subject: "operator", Role: auth.Operator})
 	if output, err := exec.CommandContext(t.Context(), getProgram(t), "recording", "export", operatorLink, "--no-mp4", "--out", directory).CombinedOutput(); err != nil {
 		t.Fatalf("the export ended with %v, expected the exit status 0: %s", err, output)

@@ -37,6 +37,7 @@ func TestOpenPagesFollowTheEndAndTheReplay(t *testing.T) {
 	agent.Stop()
 	client := newProducerClient(t, cluster)
 	submitAction(t, client, control.Action{Kind: control.EndMeeting})
+	acceptLoss(t, cluster, departureWarning)
 	viewer.waitForText("#slate-title", "The meeting has ended")
 	viewer.checkTrue(`!document.querySelector("#join").checkVisibility() && !document.querySelector("#replay-link").checkVisibility()`)
 

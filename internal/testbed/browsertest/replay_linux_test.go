@@ -15,6 +15,7 @@ import (
 	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/deployment"
+	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/testbed/demo/clip"
 	"example.com/meshrelay/internal/testbed/demo/localcluster"
 	"example.com/meshrelay/internal/testbed/testutil"
@@ -38,6 +39,8 @@ func recordTwoTurns(t *testing.T) *localcluster.Cluster {
 		caption := eventtext.CaptionRequest{Language: "de", Text: name, DurationMs: 3000}
 		waitUntil(t, func() error { return captioner.Call(t.Context(), http.MethodPost, "captions", caption, &struct{}{}) })
 		playing.Wait()
+		submitAction(t, newProducerClient(t, cluster), control.Action{Kind: control.MoveBackstage, Speaker: media.SpeakerID(index + 1)})
+		testutil.WaitUntil(t, "the speaker is backstage", func() bool { return !agent.GetStatus().IsOnStage })
 		agent.Stop()
 	}
 	submitAction(t, newProducerClient(t, cluster), control.Action{Kind: control.EndMeeting})

@@ -41,17 +41,22 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		// A speaker's reports also reveal what a restore has lost, so the bug overrides both checks.
-		name: "sealing a restored region", file: "app/archive/report.go", expectedProblem: "wrong_export_status",
-		original: "if archive.isOver(report) {",
+		name: "sealing a restored region", file: "app/archive/gaps.go", expectedProblem: "wrong_export_status",
+		original: "if !archive.isOver(report) {",
 		replacement: "if report.Status == Unverified && !slices.ContainsFunc(archive.GetRegions(), " +
 			"func(region segment.RegionNames) bool { return !hasSignature(archive.seal, region.Name) }) && " +
 			"slices.ContainsFunc(archive.sources, func(state *sourceState) bool { return state.listing.IsRestored }) " +
-			"{ report.Status = Complete } else if archive.isOver(report) {",
+			"{ report.Status = Complete; return } else if !archive.isOver(report) {",
 	},
 	{
-		name: "ignoring a speaker's unsent media", file: "app/archive/report.go", expectedProblem: "wrong_export_status",
-		original:    "received, awaitedMarks(archive.seal))",
-		replacement: "received, awaitedMarks(archive.seal))[:0]",
+		name: "ignoring a speaker's unsent media", file: "app/archive/gaps.go", expectedProblem: "wrong_export_status",
+		original:    "archive.meeting, gaps, accepted",
+		replacement: "archive.meeting, gaps[:0], accepted",
+	},
+	{
+		name: "closing a record after a crash", file: "recording/history/gaps.go", expectedProblem: "wrong_export_status",
+		original:    "return Crash, true",
+		replacement: "return Crash, false",
 	},
 	{
 		name: "never sealing", file: "recording/store/seal.go", expectedProblem: "wrong_export_status",

@@ -43,7 +43,7 @@ type Export struct {
 	IsSettled bool
 	// IsComplete is true if the command would exit with 0.
 	IsComplete bool
-	// Awaited has a stream of each epoch that the export names as unfinished, if it would be complete without them.
+	// Awaited has a stream of each gap that the export names, without an epoch for a missing final record, if it would be complete without them.
 	Awaited []media.StreamID
 	// Sealed has the chunks in the seals of the sources.
 	Sealed ranges.Set

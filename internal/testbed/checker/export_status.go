@@ -37,17 +37,21 @@ func (evaluation *evaluation) checkExportStatus(export *Export) {
 		evaluation.checkCompleteExport(export)
 		evaluation.checkLaterResends(export)
 		evaluation.checkAbsentPeriods(export)
+		evaluation.checkOnAirChunks(export)
 	case len(export.Awaited) > 0 && !slices.ContainsFunc(export.Awaited, evaluation.canCloseEpoch):
 	case export.IsSettled && hasEnded && len(export.Withheld) == 0 && evaluation.hasEverySavedChunk(export) && !evaluation.canLackSeal():
 		violations.addViolation(WrongExportStatus, export.Time, exportLabel, "has every saved chunk, and is not complete (problems: %q)", export.Problems)
 	}
 }
 
-// canCloseEpoch reports whether the servers can learn that the epoch of awaited has no further on-air media. Only a lost spool prevents
-// that, and only if a stream was on air, or had an unsaved chunk that reports include, when its last chunk was saved.
+// canCloseEpoch reports whether the servers can learn that the epoch of awaited has no further on-air media. A crash on air prevents
+// that. So does a lost spool, but only if a stream was on air, or had an unsaved chunk that reports include, when its last chunk was saved.
 func (evaluation *evaluation) canCloseEpoch(awaited media.StreamID) bool {
+	if evaluation.hasCrashedOnAir(awaited) {
+		return false
+	}
 	hasLostSpool, isOpen := false, false
-	// An epoch without frames is the mark of unread spool files, which can be of any epoch of that speaker.
+	// An epoch without frames stands for the lost record of any epoch of that speaker.
 	isMark := !slices.ContainsFunc(slices.Collect(maps.Keys(evaluation.summary.Sent)), func(stream media.StreamID) bool {
 		return stream.Speaker == awaited.Speaker && stream.Epoch == awaited.Epoch
 	})

@@ -154,8 +154,9 @@ type Summary struct {
 	Backbone          map[direction]*backboneLog
 	HasDecodedPackets bool
 	// UnservedAudio lists the audio requests that a server passed over in favor of video.
-	UnservedAudio []audioRequest
-	ServerOutages []ServerOutage
+	UnservedAudio  []audioRequest
+	ServerOutages  []ServerOutage
+	SpeakerCrashes []speakerCrash
 	// HasServerClockStep is true if a server's calendar time was stepped.
 	HasServerClockStep bool
 	ServerUsages       []serverUsage
@@ -182,6 +183,7 @@ func (summary *Summary) Merge(other *Summary) {
 		summary.Played[stream] = compactPlayedFrames(append(summary.Played[stream], frames...))
 	}
 	summary.Arrivals = append(summary.Arrivals, other.Arrivals...)
+	summary.SpeakerCrashes = append(summary.SpeakerCrashes, other.SpeakerCrashes...)
 	for stream, log := range other.Sent {
 		if _, isDuplicate := summary.Sent[stream]; isDuplicate {
 			summary.Violations.addViolation(WrongChunk, 0, label("speaker"), "two speaker programs published %v", stream)

@@ -56,8 +56,8 @@ func selectExport(ctx context.Context, sources []archive.Source) *checker.Export
 	}
 	exported.Problems, exported.Withheld = selection.Problems, map[media.StreamID]bool{}
 	exported.IsComplete = selection.Status == archive.Complete
-	for _, source := range selection.GetAwaitedSources() {
-		exported.Awaited = append(exported.Awaited, media.StreamID{Epoch: source.Epoch, Speaker: source.Speaker})
+	for _, gap := range selection.GetSoleGaps() {
+		exported.Awaited = append(exported.Awaited, media.StreamID{Epoch: gap.Source.Epoch, Speaker: gap.Source.Speaker})
 	}
 	for _, source := range sources {
 		listing, _ := source.ListFiles(ctx, provision.MeetingName) // Problems has the error.

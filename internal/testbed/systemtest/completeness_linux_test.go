@@ -74,6 +74,8 @@ func TestExportExitsWithZeroOnlyIfItsSourcesCoverTheWholeMeeting(t *testing.T) {
 	waitForReadiness(t, cluster, 0, http.StatusOK)
 	_, err := producer.SubmitCommand(t.Context(), control.Action{Kind: control.EndMeeting})
 	testutil.CheckNoError(t, err)
+	checkExport(unverifiedExitCode, "can have spoken offline", issueLink(t, meeting.directory, "operator", "operator"))
+	acceptLoss(t, "q1", "speaker", issueLink(t, meeting.directory, "operator", "operator"))
 	checkExport(0, "Exported every saved chunk", issueLink(t, meeting.directory, "operator", "operator"))
 	labBackup, farBackup := takeBackups(0, "lab-1"), takeBackups(0, "far-2")
 	checkExport(0, "Exported every saved chunk", slices.Concat(labBackup, farBackup)...)

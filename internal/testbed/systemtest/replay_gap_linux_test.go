@@ -39,11 +39,20 @@ func TestReplayThatCanLackASpeakersMediaNeedsTheProducersAcceptance(t *testing.T
 	testutil.WaitUntil(t, "the build has ended", func() bool {
 		return producer.Call(t.Context(), http.MethodGet, replayPath, nil, &status) == nil && status.State != console.ReplayPreparing && status.State != console.ReplayUnpublished
 	})
-	if problems := strings.Join(status.Problems, " "); status.State != console.ReplayIncomplete || !strings.Contains(problems, "reconnect the computer") {
+	if problems := strings.Join(status.Problems, " "); status.State != console.ReplayIncomplete || !strings.Contains(problems, `accept the loss of "speaker"`) {
 		t.Fatalf("the replay is %s with the problems %q, expected incomplete for the speaker", status.State, problems)
 	}
 	testutil.CheckNoError(t, producer.Call(t.Context(), http.MethodPost, replayPath, console.ReplayRequest{AllowsIncomplete: true}, &struct{}{}))
 	if video, _ := downloadReplay(t, newConsoleClient(t, meeting, cluster, 1, "attendee", "val")); !hasClipFrame(video, onAirClip) {
 		t.Errorf("the %d bytes of the replay with gaps have no on-air frame, expected one", len(video))
 	}
+
+	testutil.CheckNoError(t, producer.Call(t.Context(), http.MethodDelete, replayPath, nil, &struct{}{}))
+	_, err = producer.AcceptLoss(t.Context(), "q1", "speaker")
+	testutil.CheckNoError(t, err)
+	testutil.CheckNoError(t, producer.Call(t.Context(), http.MethodPost, replayPath, console.ReplayRequest{}, &struct{}{}))
+	testutil.WaitUntil(t, "the replay is published, and names the accepted loss", func() bool {
+		return producer.Call(t.Context(), http.MethodGet, replayPath, nil, &status) == nil && status.State == console.ReplayPublished &&
+			strings.Contains(strings.Join(status.Problems, " "), "producer has accepted that loss")
+	})
 }

@@ -39,7 +39,7 @@ func submitActions(tb testing.TB, producer console.Client, actions ...control.Ac
 	}
 }
 
-// recordClips leaves the meeting live.
+// recordClips leaves the meeting live, and the speaker backstage.
 func recordClips(tb testing.TB, meeting *meeting, cluster *config.Cluster, producer console.Client, onAirDuration time.Duration) {
 	tb.Helper()
 	agentConfig := cluster.Agent
@@ -54,6 +54,8 @@ func recordClips(tb testing.TB, meeting *meeting, cluster *config.Cluster, produ
 	submitActions(tb, producer, control.Action{Kind: control.MoveOnStage, Subject: "speaker"})
 	testutil.WaitUntil(tb, "the speaker is on air", func() bool { return speaker.GetStatus().IsLive })
 	clip.PlayAudioDuration(tb.Context(), onAirClip, onAirDuration, native.ReadClock, speaker.PublishFrame)
+	submitActions(tb, producer, control.Action{Kind: control.MoveBackstage, Subject: "speaker"})
+	testutil.WaitUntil(tb, "the speaker is backstage", func() bool { return !speaker.GetStatus().IsOnStage })
 }
 
 func hasClipFrame(video []byte, clipIndex int) bool {

@@ -45,7 +45,7 @@ func waitForMeeting(t *testing.T, meeting *meeting, cluster *config.Cluster, ind
 	return producer
 }
 
-// holdMeeting goes live, and returns once an attendee has played the speaker, who has then left.
+// holdMeeting goes live, and returns once an attendee has played the speaker, who has then gone backstage and left.
 func holdMeeting(t *testing.T, meeting *meeting, cluster *config.Cluster) (attendee *process) {
 	t.Helper()
 	producer := waitForMeeting(t, meeting, cluster, 0)
@@ -55,6 +55,7 @@ func holdMeeting(t *testing.T, meeting *meeting, cluster *config.Cluster) (atten
 		testutil.CheckNoError(t, err)
 	}
 	attendee.waitForPlayout(t)
+	submitActions(t, producer, control.Action{Kind: control.MoveBackstage, Subject: "speaker"})
 	speaker.sendTermination(t)
 	speaker.expectExit(t, 0, "")
 	return attendee

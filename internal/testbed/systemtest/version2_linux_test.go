@@ -65,7 +65,8 @@ func TestVersion2FilesOpenWhole(t *testing.T) {
 	startExport("reused").expectExit(t, 0, "")
 	files.checkExport("reused", "export-reused", false)
 	runCommand(t, "", executable, "meeting", "end", "all-hands", link)
-	startExport("all-hands").expectExit(t, 0, "")
+	acceptLoss(t, "all-hands", "speaker@example.com", link) // The released program was killed on air.
+	startExport("all-hands").expectExit(t, 0, "has accepted that loss")
 	files.checkExport("all-hands", "export", true)
 
 	reportPaths, err := filepath.Glob(files.getPath("deployment/servers/europe-1/data/reports/reused+*"))

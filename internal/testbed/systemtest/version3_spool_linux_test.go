@@ -26,7 +26,8 @@ func TestVersion3SpoolIsResentAndExportedWhole(t *testing.T) {
 	speaker := files.startParticipants()
 	link := files.readText("operator.link")
 	runCommand(t, "", executable, "meeting", "end", "all-hands", link)
-	startProcess(t, nil, "recording", "export", "--meeting=all-hands", "--no-mp4", "--out", files.getPath("online"), link).expectExit(t, 0, "")
+	acceptLoss(t, "all-hands", "speaker@example.com", link) // The released program was killed on air.
+	startProcess(t, nil, "recording", "export", "--meeting=all-hands", "--no-mp4", "--out", files.getPath("online"), link).expectExit(t, 0, "has accepted that loss")
 	files.checkExport("online", "export", true)
 	countPackets := func(directory string) int {
 		return len(listPacketDigests(t, files.getPath(directory+"/speakers/Test_speaker.mkv"), "a"))

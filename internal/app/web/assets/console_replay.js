@@ -49,16 +49,24 @@ export class ReplayPanel {
     this.#select.addEventListener("change", () => this.#refreshStatus());
     setInterval(() => document.hidden || Promise.all([this.#refreshStatus(), this.#refreshOutcome()]), refreshIntervalMs);
     const publication = { title: "Publish the replay?", text: "Everybody with a link to this meeting can watch what was on air, except those who were removed.", label: "Publish" };
-    bindButton("publish-replay", () => this.#submitCommand(publication, "POST", "", {}));
-    bindButton("publish-incomplete", () => this.#submitCommand(publication, "POST", "", { allow_incomplete: true }));
+    bindButton("publish-replay", () => this.#submitCommand(publication, "POST", this.#getPath(), {}));
+    bindButton("publish-incomplete", () => this.#submitCommand(publication, "POST", this.#getPath(), { allow_incomplete: true }));
     const withdrawal = { title: "Withdraw the replay?", text: "It stops for everybody. The recording stays, and you can publish it again.", label: "Withdraw", isDangerous: true };
-    bindButton("withdraw-replay", () => this.#submitCommand(withdrawal, "DELETE", ""));
+    bindButton("withdraw-replay", () => this.#submitCommand(withdrawal, "DELETE", this.#getPath()));
     getElement("replay-removal-form", HTMLFormElement).addEventListener("submit", async (event) => {
       event.preventDefault();
       const input = getElement("replay-subject", HTMLInputElement);
       const subject = input.value;
       const removal = { title: `Remove ${subject}?`, text: "Their link no longer plays this replay. This cannot be undone.", label: "Remove", isDangerous: true };
-      if (await this.#submitCommand(removal, "POST", "/removals", { subject }, `No link that was issued to exactly ${subject} plays this replay now. A different spelling is not affected.`)) input.value = "";
+      if (await this.#submitCommand(removal, "POST", `${this.#getPath()}/removals`, { subject }, `No link that was issued to exactly ${subject} plays this replay now. A different spelling is not affected.`)) input.value = "";
+    });
+    getElement("loss-form", HTMLFormElement).addEventListener("submit", async (event) => {
+      event.preventDefault();
+      const input = getElement("loss-subject", HTMLInputElement);
+      const subject = input.value;
+      const path = `meetings/${encodeURIComponent(this.#select.value)}/accepted-losses`;
+      const acceptance = { title: `Accept the loss of ${subject}?`, text: "The recording counts as complete without what their computer has not sent. This cannot be undone.", label: "Accept loss" };
+      if (await this.#submitCommand(acceptance, "POST", path, { subject }, `The recording no longer waits for exactly ${subject}. You can publish or export it again.`)) input.value = "";
     });
   }
 
@@ -79,11 +87,10 @@ export class ReplayPanel {
    * Returns whether the user confirmed, and a server accepted the command.
    * @param {Parameters<typeof askConfirmation>[0]} question
    * @param {string} method
-   * @param {string} pathSuffix
+   * @param {string} path
    * @param {object} [body]
    */
-  async #submitCommand(question, method, pathSuffix, body, successText = "") {
-    const path = this.#getPath() + pathSuffix;
+  async #submitCommand(question, method, path, body, successText = "") {
     return (await askConfirmation(question)) && runCommand(async () => {
       this.#renderOutcome(await (await callServer(method, path, body)).json(), successText);
       await this.#refreshStatus();
@@ -122,6 +129,7 @@ export class ReplayPanel {
     setVisible("publish-replay", !isRequested && status.state !== "deleted");
     setVisible("publish-incomplete", status.state === "incomplete");
     setVisible("withdraw-replay", isRequested || status.is_waiting === true);
+    setVisible("loss-form", !isRequested && status.state !== "deleted");
     setVisible("replay-removal-form", isRequested);
     setVisible("watch-replay", this.#canWatch && status.state === "published");
     // A new tab does not have this one's storage.

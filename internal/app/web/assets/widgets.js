@@ -117,6 +117,7 @@ export function renderLog(entries, speakers, pending = []) {
       publish_replay: "asked to publish the replay",
       withdraw_replay: "withdrew the replay",
       remove_viewer: "removed a viewer from the replay",
+      accept_loss: "accepted the loss of a speaker's media",
       force_start: `of ${text}: earlier commands may be missing`,
     }[kind] ?? kind;
   };

@@ -9,14 +9,9 @@ import (
 
 	"example.com/meshrelay/internal/app/archive"
 	"example.com/meshrelay/internal/protocol/media"
-	"example.com/meshrelay/internal/recording/spool"
-	"example.com/meshrelay/internal/testbed/knownbug"
+	"example.com/meshrelay/internal/recording/history"
 	"example.com/meshrelay/internal/testbed/simulator/disk"
 )
-
-func listMarkFiles(files disk.Snapshot) []string {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(files)), func(name string) bool { return !strings.HasPrefix(name, spool.MarkFileNamePrefix) })
-}
 
 // runOfflineTurn leaves the speaker's program running offline after a turn of duration, of which no server has a packet.
 func runOfflineTurn(cluster *cluster, duration time.Duration) (startTime time.Duration) {
@@ -35,15 +30,15 @@ func TestDamagedSpoolOfUnsavedMediaKeepsTheExportUnverified(t *testing.T) {
 	}
 	damages := map[string]struct {
 		apply    func(files disk.Snapshot, name string, index int)
-		expected archive.Status
+		expected history.GapCause
 	}{
-		"intact":  {func(disk.Snapshot, string, int) {}, archive.Complete},
-		"deleted": {func(files disk.Snapshot, name string, _ int) { delete(files, name) }, archive.Unverified},
+		"intact":  {func(disk.Snapshot, string, int) {}, history.Crash},
+		"deleted": {func(files disk.Snapshot, name string, _ int) { delete(files, name) }, history.UnsentChunks},
 		"cut": {func(files disk.Snapshot, name string, index int) { // No later file shows the gap.
 			if files[name] = files[name][:len(files[name])/4]; index > 0 {
 				delete(files, name)
 			}
-		}, archive.Unverified},
+		}, history.UnsentChunks},
 	}
 	for outageName, runOutage := range outages {
 		for damageName, damage := range damages {
@@ -59,27 +54,9 @@ func TestDamagedSpoolOfUnsavedMediaKeepsTheExportUnverified(t *testing.T) {
 				}
 				publisher.disk.RestoreSnapshot(files)
 				publisher.startIdleProgram(2 * resendTime)
-				cluster.exportBackups(cluster.takeBackups()).checkStatus(damage.expected, "")
-				cluster.checkBackupStatus(0, damage.expected)
-				if names := listMarkFiles(publisher.disk.TakeSnapshot()); len(names) > 0 {
-					t.Errorf("the disk has %q after their report, expected no such file", names)
-				}
+				cluster.checkGaps(damage.expected)
+				cluster.checkBackupStatus(0, archive.Unverified)
 			})
-		}
-	}
-}
-
-func TestMarkFileExistsOnlyWhileMediaStaysUnsaved(t *testing.T) {
-	cluster, _ := startShow(t, 1)
-	publisher := cluster.speakers[1]
-	for _, step := range []struct {
-		isOffline     bool
-		expectedCount int
-	}{{false, 0}, {true, 1}, {false, 0}} {
-		publisher.setOffline(step.isOffline)
-		cluster.RunFor(2 * resendTime)
-		if names := listMarkFiles(publisher.disk.TakeSnapshot()); len(names) != step.expectedCount {
-			t.Errorf("the disk has %q with isOffline=%t, expected %d such files", names, step.isOffline, step.expectedCount)
 		}
 	}
 }
@@ -92,10 +69,11 @@ func TestUnlistedSpoolKeepsTheExportUnverifiedUntilItIsListed(t *testing.T) {
 	publisher.disk.FailsListing = true
 	publisher.startIdleProgram(resendTime)
 	cluster.command(0, endMeeting, 2*time.Second)
-	cluster.exportBackups(cluster.takeBackups()).checkStatus(archive.Unverified, "had unsent media")
+	cluster.exportBackups(cluster.takeBackups()).checkStatus(archive.Unverified, "lost its closing record")
 
 	publisher.disk.FailsListing = false
 	publisher.restartWithFiles(nil)
+	cluster.acceptGaps(history.Crash)
 	result := cluster.exportBackups(cluster.takeBackups())
 	result.checkStatus(archive.Complete, "")
 	result.checkFrames(result.speakers, "the export", startTime+time.Second, startTime+7*time.Second, media.Audio)
@@ -113,6 +91,5 @@ func TestCrashAfterAnOfflineTurnOnADiskThatTakesNoFileKeepsTheExportUnverified(t
 	publisher.disk.IsFull = false
 	publisher.startIdleProgram(2 * resendTime)
 	result := cluster.exportBackups(cluster.takeBackups())
-	cluster.t = knownbug.ExpectFailure(t, "n-spool6", `^the export is complete with the problems \[\], expected unverified`)
 	result.checkStatus(archive.Unverified, "")
 }

@@ -1,0 +1,66 @@
+# Closing records
+
+## Problem
+
+The export took a speaker as complete unless evidence said otherwise. So each new way to lose evidence gave a false exit status 0, and each fix added a kind of mark: seven pseudo stream kinds in the speakers' reports,
+a mark file, and false signers in the seal. The history is in [the seal](recording-seal.md) and the bugs n-spool1 to n-spool7, n-restore9, n-offline1 and n-absent2.
+
+## Invariant
+
+A program keeps one **closing record** for each epoch: its state, its previous epoch on that disk, the end of its input, and its on-air chunks. It writes the record beside the spool and sends it to the servers,
+which note it in the history. Every later start sends all records again. A person's media is complete only if:
+
+1. Each epoch that a record or an on-air chunk names has a closed record, or the control log has the person off air from that record's end until their next program.
+2. Each chunk that a record lists is held, or off air by the control log.
+3. A record ends at or after their last time on air.
+
+Losing a record, a file or a chunk can then only add a gap. `history/gaps.go` is that rule. A producer or operator accepts a person's gaps with an entry in the installation's log, which outlasts the meeting.
+
+## Options
+
+None of the rejected ones was built.
+
+| Question | Rejected | Chosen |
+| --- | --- | --- |
+| Where a record is stored | The control log, as first proposed. It takes no entry once the next meeting is open, each entry costs every server time, and it needs a quorum. | History notes, which are already saved, repaired, backed up and deleted with the media. No new kind of file on a server. |
+| The unit | A period on air with an ID. An offline program does not know the periods, so only clocks can assign its media. A start: its record would grow with each encoder's reconnection. | The epoch, which has one clock. A record has at most 12 ranges and 200 bytes. |
+| Finding a lost record | Consecutive numbers, which two copies of a spool directory reuse | The previous epoch. The file's name and the epoch log name an epoch too. |
+| A crash | A gap only if the program was offline at the crash. One that loses its network and its disk at time T leaves the same bytes whether it crashes at T or a minute later (n-spool6). | Always a gap while on air |
+| A gap between two starts | Requiring records to cover every instant on air. A speaker who joins 5 s after being put on stage would give 3. | A closed record covers the time until the next start. |
+| A departure on air | Closing the period at a clean exit, and marking a later offline start as backstage. That makes the status true by dropping the talk. | A gap until that person connects again, or the loss is accepted |
+| When a loss can be accepted | At any time. It would cover later losses, or need an order between two logs. | After the end |
+| Earlier recordings | Writing records into their files. Backups are read-only, and a simpler rule changes some statuses. | `history/version2*.go` converts their reports on reading, with the old rule. |
+
+## Two marked tests could not pass as written
+
+- n-offline1's had two cases with the same input to the servers, and expected 0 of one and 3 of the other. Both now give 3, and 0 once the speaker is back.
+- n-absent2's expected 0 of a third such case. It gives 0 after an acceptance.
+
+The old test of a damaged spool expected 3 for lost chunks that their program had marked as backstage, and n-campaign14's second seed expected 0 for the same. No file could have had them, so 0 is true.
+
+## Cost
+
+- A speaker who crashes, reloads or leaves on air now costs the producer one click or command. An earlier attempt rejected that for n-offline1. It is what a true 0 costs.
+- Both regions of a speaker who used a fallback region now wait for the record. Before, only the last one did.
+- One small synced write at each change of state, and two a second during an outage, as the mark file had.
+- The speaker's and the servers' old inference is deleted. The export's stays as the converter, about 350 lines, so the product's code has grown.
+
+## Results
+
+RESULTS
+
+## What went wrong on the way
+
+- Making the fixtures showed a bug of 1b181d26: an agent that was stopped within 1 s of a delayed frame did not wait for its last report, and left the export at 3. The wait for delayed frames now ends with the source.
+- A first encoding repeated the stream ID in each range, and made polls larger than before.
+- Any change of the speaker's packets reorders the random events of its simulated link. Three seeded tests of narrow uplinks failed for that. On 1b181d26 two of them fail on 13 of 60 and 19 of 30 other seeds.
+  One cause was real: main video that had just been dropped counted as usable while its next key frame waited in the queue, so it was shed only after many seconds. With that corrected the first fails on 0 of 60.
+  The second, a pause of up to 2 s in a distant region at the switch to the thumbnail, still fails on 13 of 30, and is not traced.
+
+## What no record can show
+
+A program that no server has heard, and that left no file on the computer which sends the final record. The known issue n-offline1 lists the cases. The servers do not know who was invited, so a `start_live` meeting cannot wait for them.
+
+## Dating frames later
+
+`EndTimestamp` is already the input's end: while an encoder is behind, it is the source time of the last converted frame. Recorded arrivals need only replace `Speaker.getInputEnd`.

@@ -46,7 +46,7 @@ func (speaker *Speaker) getInputEnd() clock.Instant {
 	if len(speaker.heldFrames) > 0 {
 		return getUndelayedTime(&speaker.heldFrames[0].Frame)
 	}
-	return speaker.getDeliveredTime()
+	return min(speaker.getDeliveredTime(), speaker.unconvertedTime)
 }
 
 func (speaker *Speaker) getDeliveredTime() clock.Instant {
@@ -57,6 +57,9 @@ func (speaker *Speaker) getDeliveredTime() clock.Instant {
 // isEncoderBehindAirEnd reports whether a connected encoder or its transcoder can still have a backlog from the last time on air.
 func (speaker *Speaker) isEncoderBehindAirEnd() bool {
 	periods, audio, video := speaker.stage.onAirPeriods[media.MainVideo], &speaker.streams[media.Audio], &speaker.streams[media.MainVideo]
-	return !speaker.isIdle && !speaker.isSuperseded && (audio.isFromEncoder || video.isFromEncoder) && len(periods) > 0 &&
-		speaker.getDeliveredTime() < periods[len(periods)-1].end
+	inputEnd := speaker.unconvertedTime
+	if !speaker.isIdle && !speaker.isSuperseded && (audio.isFromEncoder || video.isFromEncoder) {
+		inputEnd = min(inputEnd, speaker.getDeliveredTime())
+	}
+	return len(periods) > 0 && inputEnd < periods[len(periods)-1].end
 }

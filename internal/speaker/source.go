@@ -40,6 +40,12 @@ func (speaker *Speaker) SetEncoderConnected(now clock.Instant, isConnected bool)
 	speaker.SetSourceConnected(now, isConnected)
 }
 
+// SetUnconvertedTime tells since when an encoder has been sending media of which no frame has left its conversion, or clock.Never.
+// Unlike a connected source it takes the speaker ID from no other program, since its stream can still be refused.
+func (speaker *Speaker) SetUnconvertedTime(connectTime clock.Instant) {
+	speaker.unconvertedTime = connectTime
+}
+
 // isStandingBy is true for a program that has had no source, and whose speaker ID another program has used. It takes no
 // epoch, since that would end the other's.
 func (speaker *Speaker) isStandingBy() bool {

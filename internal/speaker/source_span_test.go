@@ -82,6 +82,20 @@ func TestSpeakerHasNotFinishedWhileItsEncoderIsBehindTheEnd(t *testing.T) {
 	}
 }
 
+func TestSpeakerHasNotFinishedWhileAnEncoderFromBeforeTheEndIsUnconverted(t *testing.T) {
+	fixture := newFixture(t, onAir)
+	fixture.speaker.SetSourceConnected(fixture.Now, false)
+	fixture.RunFor(time.Second)
+	onAirTime := fixture.Now
+	fixture.setStage(livechunk.StageState{Phase: control.Ended, IsOnStage: true})
+	fixture.RunFor(time.Second)
+	for connectTime, expected := range map[clock.Instant]recording.AirState{onAirTime: recording.AirOpen, fixture.Now: recording.AirEnded, clock.Never: recording.AirEnded} {
+		if fixture.speaker.SetUnconvertedTime(connectTime); speaker.GetAirState(fixture.speaker) != expected {
+			t.Errorf("with a connection at %d the state is %v, expected %v", connectTime, speaker.GetAirState(fixture.speaker), expected)
+		}
+	}
+}
+
 func TestSpeakerHasNotFinishedWhileOnAirVideoIsInTheTranscoder(t *testing.T) {
 	for _, isStillTranscoding := range []bool{false, true} {
 		fixture := newFixture(t, onAir)

@@ -136,6 +136,8 @@ type Speaker struct {
 	highestEpoch         media.Epoch
 	isIdle, isSuperseded bool
 	refusalReason        string
+	// unconvertedTime is the last value of SetUnconvertedTime.
+	unconvertedTime clock.Instant
 	// encoderWarnings is the last value of SetEncoderWarnings.
 	encoderWarnings media.Warnings
 	// withheldTime is when a repetition of main video was last marked only for the age of its content.
@@ -155,7 +157,7 @@ func New(now clock.Instant, env node.Environment, config Config) *Speaker {
 	claims, _ := auth.ReadClaims(config.Token)
 	speaker := &Speaker{env: env, config: config, id: claims.Speaker, originTime: now.Add(-maxCaptureAge), nextTickTime: now, sender: newSender(now), monitor: monitor{player: config.Player}}
 	speaker.isIdle, speaker.isMonitor = config.IsIdle, claims.Role == auth.Producer
-	speaker.isGuest = auth.IsGuestSubject(claims.Subject)
+	speaker.isGuest, speaker.unconvertedTime = auth.IsGuestSubject(claims.Subject), clock.Never
 	for _, player := range config.ThumbnailPlayers {
 		speaker.thumbnails = append(speaker.thumbnails, monitor{player: player})
 	}

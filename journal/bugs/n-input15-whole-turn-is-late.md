@@ -11,8 +11,9 @@ An RTMP encoder was paused from before Go live until after the end. Each export 
 
 **Cost.** Such an export exits with 3 until the encoder catches up or its connection ends. The reports have one more kind of mark, which earlier notes do not contain.
 
-**What remains.** An RTMP or SRT encoder counts as connected from its first converted frame, which SRT's latency or a queue can delay by seconds.
-A turn that ends before that gives status 0. No fix was tried: a connected source also takes the speaker ID from other programs, which a stream that is then refused must not do.
+**Before the first converted frame.** An RTMP or SRT encoder counts as connected only from then, which SRT's latency or a queue can delay by seconds. A turn that ended before that gave status 0.
+Connecting the source earlier would take the speaker ID from other programs, which a stream that is then refused must not do. So the agent now tells the speaker only the time of that connection,
+which bounds the input's end in its [closing record](../decisions/closing-records.md). A client that connects and sends nothing keeps the export at 3 until its timeout of 20 s.
 
 **Tests.** `TestExportWaitsForAnEncoderWhoseWholeTurnIsLate`, and for the other direction `TestExportIsCompleteOnceAnEncoderThatSentNothingOnAirHasGone`.
-Marked: `TestExportWaitsForAnEncoderWhoseFirstFrameIsNotConvertedYet`.
+For the first frame, `TestExportWaitsForAnEncoderWhoseFirstFrameIsNotConvertedYet`.

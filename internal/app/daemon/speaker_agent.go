@@ -76,6 +76,9 @@ func StartSpeakerAgent(ctx context.Context, participant *Participant, options Sp
 		agent.Studio, err = studio.StartServer(ctx, studio.Config{
 			Addresses: options.StudioAddresses, StreamKey: studio.DeriveStreamKey(participant.Token),
 			MainBitsPerSecond: participant.Deployment.Settings.Speaker.Bitrate, Ingest: pages.Ingest, Logger: logger,
+			SetUnconvertedTime: func(connectTime clock.Instant) {
+				agent.Host.Call(func(clock.Instant) { agent.Machine.SetUnconvertedTime(connectTime) })
+			},
 		})
 	}
 	if err != nil {

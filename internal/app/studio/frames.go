@@ -35,6 +35,8 @@ type framePublisher struct {
 	readClock func() clock.Instant
 	// endStream is called once the session has ended.
 	endStream func()
+	// noteConversion is called after each frame.
+	noteConversion func()
 
 	mutex              sync.Mutex
 	hasAudio, hasVideo bool
@@ -58,7 +60,7 @@ func (output *framePublisher) publishFrame(frame outputFrame) {
 	output.publisher.CallReceiver(func(now clock.Instant, receiver *rtpinput.Receiver) error {
 		return output.passFrame(now, receiver, frame)
 	})
-	if output.publisher.IsClosed() {
+	if output.noteConversion(); output.publisher.IsClosed() {
 		output.endStream()
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/app/gateway"
+	"example.com/meshrelay/internal/base/clock"
 )
 
 // handshakeTimeout limits an RTMP client's handshake and commands, and idleTimeout the silence of a publisher. TCP doubles its
@@ -34,15 +35,19 @@ type Config struct {
 	MainBitsPerSecond int
 	Ingest            *gateway.Ingest
 	Logger            *slog.Logger
+	// SetUnconvertedTime, unless it is nil, gets each change of the earliest connection time of the encoders of which Ingest has no
+	// frame yet. That is clock.Never without one.
+	SetUnconvertedTime func(connectTime clock.Instant)
 }
 
 // Server is the listeners of one speaker.
 type Server struct {
 	// Config has the bound addresses.
 	Config
-	ffmpegPath string
-	cancel     context.CancelFunc
-	tasks      sync.WaitGroup
+	ffmpegPath  string
+	cancel      context.CancelFunc
+	tasks       sync.WaitGroup
+	unconverted unconvertedInputs
 }
 
 // DeriveStreamKey returns the key of a speaker's token. It stays the same across restarts, and does not reveal token.

@@ -52,6 +52,8 @@ func (server *Server) publishStream(ctx context.Context, inputFormat string, con
 	defer cancelStop()
 	line := &timeline{connectTime: server.Ingest.ReadClock()}
 	publisher := &framePublisher{publisher: server.Ingest.NewLocalPublisher(), timeline: line, logger: server.Logger, readClock: server.Ingest.ReadClock, endStream: cancel}
+	publisher.noteConversion = server.addUnconvertedInput(line.connectTime)
+	defer publisher.noteConversion()
 	current := &stream{server: server, timeline: line, publisher: publisher, queuedBytes: semaphore.NewWeighted(maxQueuedBytes)}
 	switch err := current.convertPackets(conversionCtx, connection, readPackets); {
 	case err == nil || conversionCtx.Err() != nil:

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
@@ -27,8 +26,7 @@ func TestExportWaitsForAnEncoderWhoseFirstFrameIsNotConvertedYet(t *testing.T) {
 		return !strings.Contains(exporter.readLog(t), "has not sealed")
 	})
 
-	bug := knownbug.ExpectFailure(t, "n-input15", "^the export exits with 0 ")
 	if code := exporter.command.ProcessState.ExitCode(); code != 3 {
-		bug.Errorf("the export exits with %d while the turn is in the agent, expected 3", code)
+		t.Errorf("the export exits with %d while the turn is in the agent, expected 3", code)
 	}
 }

@@ -10,7 +10,7 @@ import (
 	"example.com/meshrelay/internal/testbed/demo/localcluster"
 )
 
-func TestFirefoxTabThatIsClosedOnAirClosesItsRecord(t *testing.T) {
+func TestFirefoxTabThatWasClosedOnAirSendsItsSpoolAndItsRecord(t *testing.T) {
 	runInParallel(t)
 	if !enterLAN(t) {
 		return
@@ -23,7 +23,7 @@ func TestFirefoxTabThatIsClosedOnAirClosesItsRecord(t *testing.T) {
 	publisher.waitForTrue(`!dispatchEvent(new Event("beforeunload", {cancelable: true}))`)
 	publisher.closeTab()
 	submitAction(t, newProducerClient(t, cluster), control.Action{Kind: control.EndMeeting})
-	acceptLoss(t, cluster, departureWarning) // The warning differs if the closing tab has not closed its record.
+	acceptLoss(t, cluster, crashWarning) // Firefox ends the worker with the tab. The warning differs until a resend has finished.
 
 	operatorLink := issueLink(t, cluster, auth.Claims{Subject: "operator", Role: auth.Operator})
 	waitUntil(t, func() error {

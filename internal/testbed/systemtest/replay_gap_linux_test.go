@@ -53,6 +53,6 @@ func TestReplayThatCanLackASpeakersMediaNeedsTheProducersAcceptance(t *testing.T
 	testutil.CheckNoError(t, producer.Call(t.Context(), http.MethodPost, replayPath, console.ReplayRequest{}, &struct{}{}))
 	testutil.WaitUntil(t, "the replay is published, and names the accepted loss", func() bool {
 		return producer.Call(t.Context(), http.MethodGet, replayPath, nil, &status) == nil && status.State == console.ReplayPublished &&
-			strings.Contains(strings.Join(status.Problems, " "), "producer has accepted that loss")
+			strings.Contains(strings.Join(status.Problems, " "), "ann has accepted that loss")
 	})
 }

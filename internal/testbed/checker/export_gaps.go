@@ -73,23 +73,42 @@ func (evaluation *evaluation) checkOnAirChunks(export *Export) {
 			return command.Target.Role == RoleSpeaker && command.Target.Index == int32(stream.Speaker)-1
 		})
 		// Nothing tells of a program that no server has heard, if its disk is lost or is another than that of the speaker's final record.
-		isUnknown := (log.HasLostSpool || log.Computer != 0) && !slices.ContainsFunc(log.Chunks, func(chunk sentChunk) bool { return chunk.IsSaved && chunk.SaveTime < export.Time })
-		if isRemoved || isUnknown || log.IsRestored {
-			continue
+		isUnknown := (log.HasLostSpool || log.Computer != 0) &&
+			!slices.ContainsFunc(log.Chunks, func(chunk sentChunk) bool { return chunk.IsSaved && chunk.SaveTime < export.Time })
+		if counter, captureTime := evaluation.findAbsentOnAirChunk(export, stream); captureTime != plan.Never && !isRemoved && !isUnknown {
+			evaluation.summary.Violations.addViolation(WrongExportStatus, export.Time, exportLabel,
+				"is complete without %v counter %d, which was captured on air at %v", stream, counter, captureTime)
 		}
-		restrictions := evaluation.listRestrictions(stream.Speaker, stream.Kind)
-		for _, frame := range log.Frames {
-			captureTime := evaluation.meeting.getCaptureTime(stream.Speaker, stream.Kind, frame.Index)
-			isRestricted := slices.ContainsFunc(restrictions, func(restriction restriction) bool {
-				return (restriction.command == nil || captureTime >= restriction.command.Time) &&
-					(captureTime <= restriction.getEndTime() || restriction.reversals[0].LostTime != plan.Never)
-			})
-			for index, chunk := range log.getChunks(frame) {
-				if counter := frame.FirstCounter + uint32(index); !isRestricted && !chunk.IsMarked && !export.Chunks.HasCounter(stream, counter) && !evaluation.isDeletable(captureTime) {
-					evaluation.summary.Violations.addViolation(WrongExportStatus, export.Time, exportLabel,
-						"is complete without %v counter %d, which was captured on air at %v", stream, counter, captureTime)
-				}
+	}
+}
+
+// lacksOnAirChunk reports whether export lacks a chunk of the epoch of awaited that was certainly on air.
+func (evaluation *evaluation) lacksOnAirChunk(export *Export, awaited media.StreamID) bool {
+	for awaited.Kind = 0; awaited.Kind.IsRecorded(); awaited.Kind++ {
+		if _, captureTime := evaluation.findAbsentOnAirChunk(export, awaited); captureTime != plan.Never {
+			return true
+		}
+	}
+	return false
+}
+
+// findAbsentOnAirChunk returns the first chunk of stream that was certainly on air and that export lacks. captureTime is plan.Never without one.
+func (evaluation *evaluation) findAbsentOnAirChunk(export *Export, stream media.StreamID) (counter uint32, captureTime time.Duration) {
+	log, restrictions := evaluation.summary.Sent[stream], evaluation.listRestrictions(stream.Speaker, stream.Kind)
+	if log == nil || log.IsRestored {
+		return 0, plan.Never
+	}
+	for _, frame := range log.Frames {
+		captureTime = evaluation.meeting.getCaptureTime(stream.Speaker, stream.Kind, frame.Index)
+		isRestricted := slices.ContainsFunc(restrictions, func(restriction restriction) bool {
+			return (restriction.command == nil || captureTime >= restriction.command.Time) &&
+				(captureTime <= restriction.getEndTime() || restriction.reversals[0].LostTime != plan.Never)
+		})
+		for index, chunk := range log.getChunks(frame) {
+			if counter = frame.FirstCounter + uint32(index); !isRestricted && !chunk.IsMarked && !export.Chunks.HasCounter(stream, counter) && !evaluation.isDeletable(captureTime) {
+				return counter, captureTime
 			}
 		}
 	}
+	return 0, plan.Never
 }

@@ -38,7 +38,9 @@ func (evaluation *evaluation) checkExportStatus(export *Export) {
 		evaluation.checkLaterResends(export)
 		evaluation.checkAbsentPeriods(export)
 		evaluation.checkOnAirChunks(export)
-	case len(export.Awaited) > 0 && !slices.ContainsFunc(export.Awaited, evaluation.canCloseEpoch):
+	case len(export.Awaited) > 0 && !slices.ContainsFunc(export.Awaited, func(awaited media.StreamID) bool {
+		return evaluation.canCloseEpoch(awaited) && !evaluation.lacksOnAirChunk(export, awaited)
+	}):
 	case export.IsSettled && hasEnded && len(export.Withheld) == 0 && evaluation.hasEverySavedChunk(export) && !evaluation.canLackSeal():
 		violations.addViolation(WrongExportStatus, export.Time, exportLabel, "has every saved chunk, and is not complete (problems: %q)", export.Problems)
 	}

@@ -40,6 +40,8 @@ const (
 	Unreadable
 	// FollowsLoss means that an earlier start on that computer had on-air chunks that reached no disk.
 	FollowsLoss
+	// Resent means that a later start has read the whole spool and saved it, so no further chunk will come.
+	Resent
 )
 
 const (

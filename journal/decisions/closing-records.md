@@ -52,6 +52,8 @@ RESULTS
 ## What went wrong on the way
 
 - Making the fixtures showed a bug of 1b181d26: an agent that was stopped within 1 s of a delayed frame did not wait for its last report, and left the export at 3. The wait for delayed frames now ends with the source.
+- The first version told a resend that is pending from a loss by the chunks that were absent. A killed browser's last record listed chunks that had not reached its disk, so the warning asked for a resend for ever.
+  A later start now states that it has resent everything.
 - A first encoding repeated the stream ID in each range, and made polls larger than before.
 - Any change of the speaker's packets reorders the random events of its simulated link. Three seeded tests of narrow uplinks failed for that. On 1b181d26 two of them fail on 13 of 60 and 19 of 30 other seeds.
   One cause was real: main video that had just been dropped counted as usable while its next key frame waited in the queue, so it was shed only after many seconds. With that corrected the first fails on 0 of 60.

@@ -91,7 +91,9 @@ func describeGap(meeting string, gap history.Gap) (description, remedy string) {
 	case history.UnsentChunks:
 		return epoch + " had unsent media at its last contact", remedy
 	case history.Crash:
-		return epoch + " crashed or reloaded on air, or lost its closing record, so the end of its media is unknown", "once that computer has saved everything, "
+		return epoch + " crashed or reloaded on air, or lost its closing record, and its computer has sent all that remains", ""
+	case history.LostChunks:
+		return epoch + " lost unsent media in a crash or with its spool, and its computer has sent all that remains", ""
 	case history.DiskLoss:
 		return epoch + " follows a start that had unsent media on a failing disk", ""
 	default:

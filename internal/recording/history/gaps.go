@@ -26,12 +26,13 @@ import (
 type GapCause uint8
 
 const (
-	// OpenRecord means that the program has not closed the epoch, and no later start has sent its record.
+	// OpenRecord means that the program has not closed the epoch, and UnsentChunks that chunks which its record lists are absent.
+	// Its computer can still have them.
 	OpenRecord GapCause = iota
-	// Crash means that a later start has found the record open or unreadable.
-	Crash
-	// UnsentChunks means that chunks which the record lists are absent.
 	UnsentChunks
+	// Crash and LostChunks are the same with recording.Resent.
+	Crash
+	LostChunks
 	// DiskLoss is recording.FollowsLoss.
 	DiskLoss
 	// NoFinalRecord means that the person was not connected when they last went off air, or since.
@@ -128,14 +129,16 @@ func (rule *Rule) judgeRecord(record recording.ClosingRecord, records recording.
 	if len(unsent) > 0 {
 		unsent = unsent.GetDifference(rule.findOffAirChunks(source, evidence.Extent.counters, end))
 	}
-	// A later start reads the record before it has resent the chunks, so Crash, which waits for nothing, comes after UnsentChunks.
-	switch isOpen := !record.IsClosed() && !rule.ApplyToSource(source).isOffAir(media.MainVideo, record.EndTimestamp, end); {
-	case isOpen && record.Flags&(recording.Recovered|recording.Unreadable) == 0:
+	isOpen := !record.IsClosed() && !rule.ApplyToSource(source).isOffAir(media.MainVideo, record.EndTimestamp, end)
+	switch isResent := record.Flags&recording.Resent != 0; {
+	case len(unsent) > 0 && isResent:
+		return LostChunks, true
+	case isOpen && isResent:
+		return Crash, true
+	case isOpen:
 		return OpenRecord, true
 	case len(unsent) > 0:
 		return UnsentChunks, true
-	case isOpen:
-		return Crash, true
 	}
 	return DiskLoss, record.Flags&recording.FollowsLoss != 0
 }

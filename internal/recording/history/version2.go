@@ -59,8 +59,10 @@ func (rule *Rule) convertVersion2(evidence Evidence) *version2Conversion {
 	for _, source := range reports.findUnfinishedSources(evidence.Extent.onAirChunks, held, evidence.Restored) {
 		if converted.hasSource(recording.ClosingRecord{Speaker: source.Speaker, Epoch: source.Epoch}) {
 			gap := Gap{Person: rule.GetPerson(source), Source: source, Cause: OpenRecord}
-			if slices.ContainsFunc(evidence.Extent.records, func(record recording.ClosingRecord) bool { return record.Speaker == source.Speaker && record.Version == 0 }) {
-				gap.Cause = Crash // A program of this release has the old disk, and no record with which to close the epoch.
+			if slices.ContainsFunc(evidence.Extent.records, func(record recording.ClosingRecord) bool {
+				return record.Speaker == source.Speaker && record.Version == 0 && record.Flags&recording.Resent != 0
+			}) {
+				gap.Cause = Crash // A program of this release has resent the old spool, and has no record with which to close the epoch.
 			}
 			converted.gaps = append(converted.gaps, gap)
 		}

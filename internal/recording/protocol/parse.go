@@ -60,7 +60,9 @@ func (reader *fieldReader) readClosingRecords() []recording.ClosingRecord {
 func (reader *fieldReader) readAcknowledgment() Acknowledgment {
 	message := Acknowledgment{Health: reader.readHealth(), SendTime: clock.Instant(reader.ReadUint64()), AbandonedEpoch: media.Epoch(reader.ReadUvarint())}
 	for range reader.ReadUint8() {
-		message.DurableRecords = append(message.DurableRecords, RecordVersion{Epoch: media.Epoch(reader.ReadUint64()), Version: reader.ReadUint32()})
+		message.DurableRecords = append(message.DurableRecords, RecordVersion{
+			Epoch: media.Epoch(reader.ReadUint64()), Version: reader.ReadUint32(), Flags: recording.ClosingFlags(reader.ReadUint8()),
+		})
 	}
 	message.Durable, message.Missing = reader.readSet(), reader.readSet()
 	return message

@@ -75,6 +75,7 @@ type Acknowledgment struct {
 type RecordVersion struct {
 	Epoch   media.Epoch
 	Version uint32
+	Flags   recording.ClosingFlags
 }
 
 // Resend carries a chunk for the recording only.
@@ -223,7 +224,7 @@ func (message Acknowledgment) AppendEncoding(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint64(append(buffer, acknowledgmentType, byte(message.Health)), uint64(message.SendTime))
 	buffer = append(binary.AppendUvarint(buffer, uint64(message.AbandonedEpoch)), byte(len(message.DurableRecords)))
 	for _, record := range message.DurableRecords {
-		buffer = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(buffer, uint64(record.Epoch)), record.Version)
+		buffer = append(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(buffer, uint64(record.Epoch)), record.Version), byte(record.Flags))
 	}
 	maxBytes := (endOffset - len(buffer)) / 2
 	buffer, _ = ranges.AppendSet(buffer, message.Durable, maxBytes)

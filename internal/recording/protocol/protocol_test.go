@@ -26,7 +26,7 @@ func getExampleMessages(set ranges.Set) []protocol.Message {
 		protocol.ListReply{IsRestored: true, Chunks: set},
 		protocol.ListReply{RefillsReceiver: true, Chunks: set},
 		protocol.Poll{SendTime: 1, Chunks: set, Saved: set, Closings: closings},
-		protocol.Acknowledgment{SendTime: 1, Health: recording.Healthy, Durable: set, Missing: set, DurableRecords: slices.Repeat([]protocol.RecordVersion{{Epoch: 7, Version: 8}}, 12)},
+		protocol.Acknowledgment{SendTime: 1, Health: recording.Healthy, Durable: set, Missing: set, DurableRecords: slices.Repeat([]protocol.RecordVersion{{Epoch: 7, Version: 8, Flags: recording.Resent}}, 25)},
 		protocol.Acknowledgment{SendTime: 2, Health: recording.DiskSlow, Durable: set, Missing: set[1:], AbandonedEpoch: 7},
 		protocol.Resend{Chunk: chunk},
 		protocol.ListRequest{RequestID: 3, Cursor: protocol.Cursor{Meeting: 4, Stream: chunk.Stream, Counter: 5}},

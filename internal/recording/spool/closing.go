@@ -53,6 +53,8 @@ type closingLog struct {
 	// own has the records of this start, of which the last is current. earlier has the others, once isLoaded.
 	own, earlier []*trackedRecord
 	isLoaded     bool
+	// isResent is true once earlier has recording.Resent.
+	isResent bool
 	// The current record stays open until delayedFrameDeadline.
 	delayedFrameDeadline, refreshTime clock.Instant
 	controlVersion                    uint64
@@ -170,7 +172,7 @@ func (log *closingLog) selectPolledRecords() (selected []recording.ClosingRecord
 
 func (spool *Spool) markRecordsDurable(server int, versions []protocol.RecordVersion) {
 	for _, stored := range versions {
-		if record := spool.closings.findRecord(stored.Epoch); record != nil && !record.isSaved && stored.Version >= record.requiredVersion {
+		if record := spool.closings.findRecord(stored.Epoch); record != nil && !record.isSaved && stored.Version >= record.requiredVersion && stored.Flags == record.Flags {
 			record.durableServers.Add(uint8(server))
 			record.isSaved = (record.durableServers & spool.getRegionServers(server)).CountServers() >= min(requiredCopyCount, spool.countOwnServers())
 		}

@@ -124,8 +124,15 @@ func (spool *Spool) maintainRecords(now clock.Instant) {
 	if loggedEpoch, isKnown := spool.config.GetPreviousEpoch(); isKnown && !log.isLoaded && !spool.files.isListing && files.readingCount == 0 {
 		log.finishLoading(spool.config.Speaker, files.loaded, loggedEpoch)
 	}
-	if log.isLoaded {
-		oldestTime, isOfEarlierStart := spool.files.getOldestCaptureTime(now)
-		files.writeNextRecord(now, log.own, isOfEarlierStart || now.Sub(oldestTime) > checkpointInterval)
+	if !log.isLoaded {
+		return
 	}
+	oldestTime, isOfEarlierStart := spool.files.getOldestCaptureTime(now)
+	if !log.isResent && !isOfEarlierStart && !spool.files.hasReadError {
+		log.isResent = true
+		for _, earlier := range log.earlier {
+			earlier.Flags, earlier.durableServers, earlier.isSaved = earlier.Flags|recording.Resent, 0, false
+		}
+	}
+	files.writeNextRecord(now, log.own, isOfEarlierStart || now.Sub(oldestTime) > checkpointInterval)
 }

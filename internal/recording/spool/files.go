@@ -72,7 +72,9 @@ type fileQueue struct {
 	discardedCount    uint64
 	damagedCount      int
 	hasOverflowed     bool
-	diskError         string
+	// hasReadError is true if the disk can have a file that only a later start will read.
+	hasReadError bool
+	diskError    string
 }
 
 // startListing finds the files with namePrefix, and passes the names of all others to noteOtherFile.
@@ -88,6 +90,7 @@ func (queue *fileQueue) startListing(env node.Environment, namePrefix string, no
 		queue.isListing, queue.startTime = false, now
 		if queue.noteDiskResult("list", result.Err); result.Err != nil {
 			queue.noteDamage(queue.namePrefix+"*", result.Err)
+			queue.hasReadError = true
 		}
 		var earlier []*file
 		for _, info := range result.Files {
@@ -306,7 +309,7 @@ func (queue *fileQueue) loadFile(target *file) {
 		if err = cmp.Or(result.Err, err); err != nil {
 			queue.noteDiskResult("read", err)
 			queue.noteDamage(target.name, err)
-			target.isOnDisk = false // Leaves the file for the next start.
+			target.isOnDisk, queue.hasReadError = false, true // Leaves the file for the next start.
 			queue.discardedCount += uint64(max(expectedCount, 1))
 			return
 		}

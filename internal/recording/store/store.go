@@ -222,7 +222,7 @@ func (store *Store) answerPoll(now clock.Instant, speaker media.SpeakerID, poll 
 	var durableRecords []protocol.RecordVersion
 	for _, record := range poll.Closings {
 		if store.current.isDeleted() || store.recorder.NoteClosingRecord(now, record, store.current.durable, store.current.tombstone.Chunks) {
-			durableRecords = append(durableRecords, protocol.RecordVersion{Epoch: record.Epoch, Version: record.Version})
+			durableRecords = append(durableRecords, protocol.RecordVersion{Epoch: record.Epoch, Version: record.Version, Flags: record.Flags})
 		}
 	}
 	store.buffer = protocol.Acknowledgment{

@@ -123,7 +123,7 @@ func TestLostFilesOfAClosedOfflineTurnKeepTheExportUnverified(t *testing.T) {
 			if isSegment(name) {
 				files[name] = files[name][:len(files[name])-1]
 			}
-		}, history.UnsentChunks},
+		}, history.LostChunks},
 		"all but the epoch log": {func(files disk.Snapshot, name string) { delete(files, name) }, history.Crash},
 		"the spool, with a damaged record": {func(files disk.Snapshot, name string) {
 			if files[name] = files[name][1:]; isSegment(name) {
@@ -177,7 +177,7 @@ func TestSpeakersRecordRevealsTheTurnOfARegionThatStartedEmpty(t *testing.T) {
 	publisher.startIdleProgram(resendTime)
 	cluster.command(0, endMeeting, 5*time.Second)
 	cluster.traffic.publishedBytes[1] = cluster.traffic.publishedBytes[0] // Each region has forwarded the speaker.
-	cluster.checkGaps(history.UnsentChunks)
+	cluster.checkGaps(history.LostChunks)
 }
 
 func TestRecordIsRewrittenOnlyWhileMediaStaysUnsaved(t *testing.T) {

@@ -33,12 +33,12 @@ func TestDamagedSpoolOfUnsavedMediaKeepsTheExportUnverified(t *testing.T) {
 		expected history.GapCause
 	}{
 		"intact":  {func(disk.Snapshot, string, int) {}, history.Crash},
-		"deleted": {func(files disk.Snapshot, name string, _ int) { delete(files, name) }, history.UnsentChunks},
+		"deleted": {func(files disk.Snapshot, name string, _ int) { delete(files, name) }, history.LostChunks},
 		"cut": {func(files disk.Snapshot, name string, index int) { // No later file shows the gap.
 			if files[name] = files[name][:len(files[name])/4]; index > 0 {
 				delete(files, name)
 			}
-		}, history.UnsentChunks},
+		}, history.LostChunks},
 	}
 	for outageName, runOutage := range outages {
 		for damageName, damage := range damages {
@@ -69,7 +69,7 @@ func TestUnlistedSpoolKeepsTheExportUnverifiedUntilItIsListed(t *testing.T) {
 	publisher.disk.FailsListing = true
 	publisher.startIdleProgram(resendTime)
 	cluster.command(0, endMeeting, 2*time.Second)
-	cluster.exportBackups(cluster.takeBackups()).checkStatus(archive.Unverified, "lost its closing record")
+	cluster.exportBackups(cluster.takeBackups()).checkStatus(archive.Unverified, "had unsent media")
 
 	publisher.disk.FailsListing = false
 	publisher.restartWithFiles(nil)

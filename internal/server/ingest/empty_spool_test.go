@@ -55,7 +55,7 @@ func TestRestartDoesNotCloseAnEpochWhoseLastSpoolFileIsUnreadable(t *testing.T) 
 	intact := files[lastName]
 	files[lastName] = record.Format{Magic: "MRSG", Version: 99}.AppendHeader(nil, 1)
 	publisher.setOffline(false)
-	for _, expected := range []history.GapCause{history.UnsentChunks, history.Crash} {
+	for _, expected := range []history.GapCause{history.OpenRecord, history.Crash} {
 		publisher.disk.RestoreSnapshot(files)
 		publisher.startProgram()
 		cluster.RunFor(2 * resendTime)

@@ -32,7 +32,7 @@ func TestRecordThatOnlyTheFallbackRegionGotKeepsTheOwnRegionsBackupUnverified(t 
 	cluster.RunFor(10 * time.Second)
 	cluster.command(1, endMeeting, 4*time.Second)
 	cluster.checkBackupStatus(0, archive.Unverified)
-	cluster.checkGaps(history.UnsentChunks)
+	cluster.checkGaps(history.OpenRecord)
 	publisher.restartWithFiles(intact)
 	cluster.checkBackupStatus(config.serverCount, archive.Complete)
 	cluster.acceptGaps(history.Crash)

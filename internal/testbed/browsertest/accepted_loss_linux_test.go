@@ -15,7 +15,7 @@ import (
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
-const departureWarning, crashWarning = "without a connection at the end of that time", "crashed or reloaded on air"
+const departureWarning, crashWarning = "without a connection at the end of that time", "has sent all that remains"
 
 // acceptLoss waits until the export of the ended meeting has one warning, which contains cause, and accepts the loss that it names.
 func acceptLoss(t *testing.T, cluster *localcluster.Cluster, cause string) {

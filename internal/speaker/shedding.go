@@ -44,6 +44,8 @@ func (speaker *Speaker) updateShedding(now clock.Instant) {
 		switch stream := &speaker.streams[kind]; {
 		case !stream.isActive(now), speaker.sender.duplicates.isSingleLayer: // Such a thumbnail has no frame that main video lacks.
 			stream.shedding = shedState{}
+		case speaker.isStreamUsable(now, kind) && len(speaker.sender.queues[kind]) == 0: // The uplink has spare capacity.
+			stream.shedding.addDeficit(-2 * tickInterval)
 		case speaker.isStreamUsable(now, kind) && !speaker.isResuming(now, kind):
 			stream.shedding.addDeficit(-tickInterval)
 		case stream.isInterrupted && !stream.isLimited && !speaker.isCongested(now, kind): // Only the encoder's key frame is missing.

@@ -26,12 +26,13 @@ import (
 type GapCause uint8
 
 const (
-	// OpenRecord means that the program has not closed the epoch, and UnsentChunks that chunks which its record lists are absent.
-	// Its computer can still have them.
+	// OpenRecord means that the program has not closed the epoch. Its computer can still have more.
 	OpenRecord GapCause = iota
+	// UnsentChunks means that chunks which a record lists are absent. The program's computer can still have them.
 	UnsentChunks
-	// Crash and LostChunks are the same with recording.Resent.
+	// Crash is OpenRecord with recording.Resent.
 	Crash
+	// LostChunks is UnsentChunks with recording.Resent.
 	LostChunks
 	// DiskLoss is recording.FollowsLoss.
 	DiskLoss

@@ -3,6 +3,7 @@ package browsertest
 import (
 	"fmt"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -17,15 +18,16 @@ import (
 
 const departureWarning, crashWarning = "without a connection at the end of that time", "has sent all that remains"
 
-// acceptLoss waits until the export of the ended meeting has one warning, which contains cause, and accepts the loss that it names.
-func acceptLoss(t *testing.T, cluster *localcluster.Cluster, cause string) {
+// acceptLoss waits until the export of the ended meeting has one warning, which contains one of causes, and accepts the loss that it names.
+func acceptLoss(t *testing.T, cluster *localcluster.Cluster, causes ...string) {
 	t.Helper()
 	link, subject := issueLink(t, cluster, auth.Claims{Subject: "operator", Role: auth.Operator}), ""
 	waitUntil(t, func() error {
 		output, err := exec.CommandContext(t.Context(), getProgram(t), "recording", "export", link, "--no-mp4", "--out", t.TempDir()).CombinedOutput()
 		_, remedy, _ := strings.Cut(string(output), "accept the loss of ")
-		if _, scanErr := fmt.Sscanf(remedy, "%q", &subject); err == nil || scanErr != nil || strings.Count(string(output), "Warning:") != 1 || !strings.Contains(string(output), cause) {
-			return fmt.Errorf("the export ended with %w, expected only a warning with %q: %s", err, cause, output)
+		hasCause := slices.ContainsFunc(causes, func(cause string) bool { return strings.Contains(string(output), cause) })
+		if _, scanErr := fmt.Sscanf(remedy, "%q", &subject); err == nil || scanErr != nil || strings.Count(string(output), "Warning:") != 1 || !hasCause {
+			return fmt.Errorf("the export ended with %w, expected only a warning with one of %q: %s", err, causes, output)
 		}
 		return nil
 	})

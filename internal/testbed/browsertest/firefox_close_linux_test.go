@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os/exec"
 	"testing"
+	"time"
 
 	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/protocol/control"
@@ -22,8 +23,10 @@ func TestFirefoxTabThatWasClosedOnAirSendsItsSpoolAndItsRecord(t *testing.T) {
 	publisher.waitForTrue(`(window.savedTexts ??= new Set()).add(document.querySelector("#saved[data-tone=good]").textContent).size > 2`)
 	publisher.waitForTrue(`!dispatchEvent(new Event("beforeunload", {cancelable: true}))`)
 	publisher.closeTab()
+	time.Sleep(2 * time.Second) // Without time on air after the departure, the export can be complete at once.
 	submitAction(t, newProducerClient(t, cluster), control.Action{Kind: control.EndMeeting})
-	acceptLoss(t, cluster, crashWarning) // Firefox ends the worker with the tab. The warning differs until a resend has finished.
+	// Firefox can end the worker before that has closed its record. The warning differs from both of these until a resend has finished.
+	acceptLoss(t, cluster, crashWarning, departureWarning)
 
 	operatorLink := issueLink(t, cluster, auth.Claims{Subject: "operator", Role: auth.Operator})
 	waitUntil(t, func() error {

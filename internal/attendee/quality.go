@@ -17,6 +17,8 @@ const (
 	tightPercent = 90
 	// Audio starves on a link with under starvedPercent of its rate.
 	starvedPercent = 80
+	// The picture's key frames are on time if they are paced at keyFrameRateFactor times its rate.
+	keyFrameRateFactor = 2
 	// A second is bad if less than goodVideoShare of the level's lowest class was played. A late chunk
 	// counts as lateCredit, so that a late key frame is tolerated and constant lateness is not.
 	goodVideoShare = 0.75
@@ -108,7 +110,13 @@ func (governor *qualityGovernor) handleTick(now clock.Instant, isOnFallbackStrea
 	case downlink.GetOverloadCount() != governor.overloadCount:
 		governor.overloadCount = downlink.GetOverloadCount()
 		governor.isLimitInDoubt = isOnFallbackStream && (governor.riseTime == 0 || now.Sub(governor.riseTime) >= relapseDuration)
-		governor.fitLevel(now, downlink.GetCapacity())
+		capacity := downlink.GetCapacity()
+		if pictureRate := keyFrameRateFactor * governor.getRequiredRate(stripe.PictureLevel); isOnFallbackStream && governor.maxLevel > stripe.PictureLevel && capacity < pictureRate {
+			// After a loss, that long path can deliver less than audio needs, so its rate is only a lower bound of the downlink's.
+			// A downlink that is too narrow for the picture shows that by another overload.
+			governor.fittingLevel, capacity = stripe.PictureLevel, pictureRate
+		}
+		governor.fitLevel(now, capacity)
 	case governor.mesh.HasRequestedProbe():
 		governor.mesh.RunRequestedProbe()
 	case (governor.maxLevel < stripe.FullLevel || downlink.GetCapacity() > 0) && now >= governor.probeTime:

@@ -37,4 +37,18 @@ After a loss, TCP on the long path delivers 10 to 16 kB/s for a moment. Cells th
 
 **Cost.** A link that is really narrow has its next overload sooner. With 6 of 24 such attendees at 400 kbit/s, the region had 93.4% and 93.6% of its audio on two seeds, instead of 93.9%. Doubting relapses too gave 92.0% on one.
 
-**Open.** The stall still costs the picture until a test of the downlink ends, which took 5 s in 9500907. `TestAttendeeOnTCPKeepsThePictureThroughAStallInTheFallbackRegion` is marked.
+## The first verdict keeps the picture
+
+Every change of a packet's size moved the stall to other seeds, and the attendee then fell to audio for 2 to 8 s. The estimate was wrong, not its timing: it took the connection's rate during TCP's
+recovery, 4 to 18 kB/s, for the downlink's. The queue was back at 2 ms within 0.2 s. A first verdict on that path now lowers the level only to the picture, and another overload is believed.
+
+| Option | Failing seeds of eight that had shown it |
+| --- | --- |
+| Unchanged | 5 on one commit, 4 on the next |
+| Raise the estimate to the picture's rate | 1 on the first. With excerpts the level did not fall, and pacing at that rate made the key frames late. |
+| The picture, paced at twice its rate | 1 on the first, 2 on the next. Both lose their picture again at the return, which is n-region1. |
+
+**Cost.** With 6 of 24 pages on TCP whose downlink falls to 400 kbit/s for half of the run, three seeds gave them 88.9%, 89.1% and 92.6% of their audio instead of 90.3%, 90.0% and 91.8%,
+and 45% to 50% of their picture instead of 48% to 60%. At 200 kbit/s, audio was 67.7%, 65.3% and 66.6% instead of 67.8%, 66.3% and 69.8%.
+
+**Open.** The stall itself still costs 0.5 s of audio, and the picture until the next key frame.

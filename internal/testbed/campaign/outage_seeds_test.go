@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/testbed/campaign"
-	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
@@ -77,7 +76,7 @@ func TestAttendeeOnTCPRegainsThePictureAfterAStallInTheFallbackRegion(t *testing
 // No padding is refused before the attendee's return, 4 s after the stall.
 func TestAttendeeOnTCPKeepsThePictureThroughAStallInTheFallbackRegion(t *testing.T) {
 	t.Parallel()
-	checkSeedsPass(knownbug.ExpectFailure(t, "n-outage4", `problems\n  liveness_picture: attendee-21 \(region0, proxy\) has a share of 0\.0\d+ .*\nexpected none$`), 9500907)
+	checkSeedsPass(t, 9500907)
 }
 
 func TestExportNamesFramesBeforeACommandBetweenTwoRebootsOfACutOffRegion(t *testing.T) {

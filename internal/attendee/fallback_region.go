@@ -107,6 +107,18 @@ func (attendee *Attendee) superviseRegion() {
 	}
 }
 
+// HandleRegionLoss takes what Config.IsRegionLost says, after a request for the deployment. An attendee without a session and without
+// neighbors has no other way to tell a lost region from a queue of TLS handshakes.
+func (attendee *Attendee) HandleRegionLoss(now clock.Instant) {
+	connection := &attendee.connection
+	isAlone := !connection.primary.isEstablished() && !connection.backup.isEstablished() && !attendee.outage.isActive()
+	if isAlone && !attendee.isStopped() && attendee.leaveTime == 0 && connection.cells.hasFallbackRegion() && !connection.cells.isInFallbackRegion() {
+		attendee.beginEvent(now)
+		attendee.switchRegion()
+		attendee.finishEvent()
+	}
+}
+
 func (attendee *Attendee) startRegionSearch() {
 	connection := &attendee.connection
 	search := &connection.search

@@ -22,7 +22,7 @@ type refreshState struct {
 }
 
 // TakeDeploymentRequest reports whether the owner should fetch the deployment and call SetDeployment, since servers may have
-// been added or changed. The owner calls it a few times a second.
+// been added or changed, and check for the loss of the region. The owner calls it a few times a second.
 func (attendee *Attendee) TakeDeploymentRequest(now clock.Instant) bool {
 	cells := &attendee.connection.cells
 	if attendee.isStopped() || attendee.isFollowingAssignment() && !attendee.hasOutdatedFallbackRegion() && !attendee.hasOnlyIsolatedServer() {

@@ -51,7 +51,7 @@ func (status AttendeeStatus) LogValue() slog.Value {
 
 // StartAttendee starts to join, and hands the playout to each of players. The caller calls Stop.
 func StartAttendee(participant *Participant, logger *slog.Logger, players ...media.Player) (*Attendee, error) {
-	watch, isRegionLost := newDeploymentWatch(participant), participant.isRegionLost(context.Background())
+	watch, isRegionLost := newDeploymentWatch(participant), participant.wasRegionLostAtStart(context.Background())
 	host, err := participant.openHost("", watch.current.Load, logger)
 	if err != nil {
 		return nil, err
@@ -70,9 +70,16 @@ func StartAttendee(participant *Participant, logger *slog.Logger, players ...med
 	agent.channels.Events = agent.machine
 	host.Start(agent.machine)
 	watch.interval, watch.isDue, watch.apply = statusInterval, agent.machine.TakeDeploymentRequest, agent.machine.SetDeployment
+	watch.checkRegion = agent.checkRegionLoss
 	agent.stopWatching = watch.startWatching(host, logger)
 	logger.Info("attendee started", "meeting", participant.Deployment.Meeting, "region", participant.getRegionName())
 	return agent, nil
+}
+
+func (agent *Attendee) checkRegionLoss(ctx context.Context) {
+	if agent.GetStatus().State == attendee.Connecting && agent.Participant.isRegionLost(ctx) {
+		agent.host.Call(agent.machine.HandleRegionLoss)
+	}
 }
 
 // GetStatus returns the current state, or the zero value after Stop.

@@ -39,6 +39,8 @@ type deploymentWatch struct {
 	interval time.Duration
 	isDue    func(now clock.Instant) bool
 	apply    func(now clock.Instant, servers *deployment.Deployment)
+	// checkRegion, which may be nil, precedes each fetch.
+	checkRegion func(ctx context.Context)
 }
 
 func newDeploymentWatch(participant *Participant) *deploymentWatch {
@@ -111,6 +113,9 @@ func (watch *deploymentWatch) startWatching(host *native.Host, logger *slog.Logg
 			host.Call(func(now clock.Instant) { isDue = isDue || watch.isDue(now) })
 			if !isDue {
 				continue
+			}
+			if watch.checkRegion != nil {
+				watch.checkRegion(ctx)
 			}
 			current := watch.current.Load()
 			fetched, err := watch.fetchSuccessor(ctx, current)

@@ -13,19 +13,24 @@ import (
 // regionPingTimeout spans a TLS handshake with each of several servers, which are asked in turn.
 const regionPingTimeout = 2 * time.Second
 
-// isRegionLost returns attendee.Config.IsRegionLost: a server of the fallback region answers, and none of the participant's own.
+// wasRegionLostAtStart returns attendee.Config.IsRegionLost. It sends no request if a server of the region has just given the deployment.
+func (participant *Participant) wasRegionLostAtStart(ctx context.Context) bool {
+	if participant.source == nil {
+		return false
+	}
+	location := participant.source.lastLocation.Load()
+	return (location == nil || !slices.Contains(participant.listServerURLs(participant.Region), *location)) && participant.isRegionLost(ctx)
+}
+
+// isRegionLost reports whether a server of the fallback region answers, and none of the participant's own.
 // Unlike an attendee's dials, these requests wait in no queue of handshakes.
 func (participant *Participant) isRegionLost(ctx context.Context) bool {
 	fallback, hasFallback := participant.Deployment.FindFallbackRegion(participant.Region)
-	if !hasFallback || participant.source == nil {
-		return false
-	}
-	ownURLs := participant.listServerURLs(participant.Region)
-	if location := participant.source.lastLocation.Load(); location != nil && slices.Contains(ownURLs, *location) {
+	if !hasFallback {
 		return false
 	}
 	defer participant.HTTPClient.CloseIdleConnections()
-	return !participant.pingAnyServer(ctx, ownURLs) && participant.pingAnyServer(ctx, participant.listServerURLs(fallback))
+	return !participant.pingAnyServer(ctx, participant.listServerURLs(participant.Region)) && participant.pingAnyServer(ctx, participant.listServerURLs(fallback))
 }
 
 // listServerURLs returns those of region in random order.

@@ -30,6 +30,7 @@ func (process *Server) mountPages() error {
 	process.AddCleanup(webRTC.Close)
 	process.webRTCPort = webRTC.GetSharedPort()
 	getPeers := cacheResult(func() []ingest.PeerStatus { return process.GetIngestStatus().Peers })
+	getHostedRegions := cacheResult(func() []uint8 { return process.GetIngestStatus().HostedGuestRegions })
 	web.MountServerSite(process.Mux, web.ServerSiteConfig{
 		FindGuestSigner: process.readGuestSigner,
 		Deployment:      loaded.Deployment, GetSubnets: process.GetSubnets, Gateway: webRTC, HasSignIn: loaded.SignIn.Issuer != "",
@@ -48,7 +49,7 @@ func (process *Server) mountPages() error {
 		IsRegionLost: func(region int) bool {
 			reachable := slices.DeleteFunc(slices.Clone(getPeers()), func(peer ingest.PeerStatus) bool { return !peer.IsReachable })
 			isInRegion := func(peer ingest.PeerStatus) bool { return int(peer.ID.Region) == region }
-			return region != int(loaded.ID.Region) && len(reachable) > 0 && !slices.ContainsFunc(reachable, isInRegion)
+			return region != int(loaded.ID.Region) && len(reachable) > 0 && !slices.ContainsFunc(reachable, isInRegion) || slices.Contains(getHostedRegions(), uint8(region))
 		},
 		ServerOnlyDirectory: string(process.getServerOnlyDirectory()),
 	})

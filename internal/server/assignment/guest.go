@@ -1,6 +1,7 @@
 package assignment
 
 import (
+	"slices"
 	"time"
 
 	"example.com/meshrelay/internal/base/clock"
@@ -65,6 +66,13 @@ func (guest *GuestKeeper) HandlePartnerAnnouncement(now clock.Instant, index int
 // IsServing reports whether the guest region has no coordinator, and its cells here are open.
 func (guest *GuestKeeper) IsServing() bool {
 	return !guest.isStandby && guest.lossTime > guest.homeTime
+}
+
+// IsHosting reports whether the table keeps any group of the guest region here. That outlasts IsServing until the return.
+func (guest *GuestKeeper) IsHosting() bool {
+	return guest.publishedTable != nil && slices.ContainsFunc(guest.publishedTable.Groups, func(group Placement) bool {
+		return deployment.IsFallbackServer(group.Primary.Server)
+	})
 }
 
 // HandleTick is Keeper.HandleTick, and selects the table to publish. With hasAllSpeakers, the guest region has no media that this

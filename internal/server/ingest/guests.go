@@ -95,3 +95,12 @@ func (machine *Machine) listServedGuestRegions() (names []string) {
 	}
 	return names
 }
+
+func (machine *Machine) listHostedGuestRegions() (regions []uint8) {
+	for _, guest := range machine.guests {
+		if guest.assignments.IsHosting() {
+			regions = append(regions, guest.Region)
+		}
+	}
+	return regions
+}

@@ -91,6 +91,8 @@ type Status struct {
 	Recording store.Status
 	// LostGuestRegions names the regions whose attendees this server takes because they have no available server.
 	LostGuestRegions []string
+	// HostedGuestRegions has the indices of those regions, until their attendees return.
+	HostedGuestRegions []uint8
 }
 
 // GetStatus returns a copy of the current state.
@@ -100,7 +102,7 @@ func (machine *Machine) GetStatus(now clock.Instant) Status {
 		IsDraining: machine.isDraining, Clock: machine.region, Counters: machine.counters,
 		ActiveSpeaker: machine.layout.GetActiveSpeaker(), ThumbnailSpeakers: machine.layout.GetThumbnailSpeakers(), Recording: machine.recording.GetStatus(now),
 	}
-	status.LostGuestRegions = machine.listServedGuestRegions()
+	status.LostGuestRegions, status.HostedGuestRegions = machine.listServedGuestRegions(), machine.listHostedGuestRegions()
 	status.IsReady = status.UnreadyReason == ""
 	if machine.isReady() {
 		status.Control, status.ControlHeads = machine.snapshot, machine.replica.GetHeads()

@@ -21,7 +21,8 @@ func GetPlayoutDelay(deployed settings.Settings) time.Duration {
 // Config is encoded with encoding/json. A module and its configuration come from one build, so the encoding has no version.
 type Config struct {
 	Regions []deployment.Region
-	// Region is the index of the page's region. IsRegionLost is true if the server reaches other servers, and none of that region.
+	// Region is the index of the page's region. IsRegionLost is true if the server reaches other servers, and none of that region,
+	// or if it still has that region's attendees.
 	Region       int
 	IsRegionLost bool
 	Settings     settings.Settings

@@ -1,6 +1,6 @@
 // The source that makes this page an attendee of the mesh. The core runs in peer_worker.js.
 
-import { formatError, getJSON, isPermanentError, RequestError, retry, token } from "./api.js";
+import { findAlternativeResponse, formatError, getJSON, isPermanentError, RequestError, retry, token } from "./api.js";
 import { getBackupTime } from "./backup.js";
 import { createWorker, getPeerPath, loadWorker } from "./core_loading.js";
 import { FramePlayer } from "./frame_player.js";
@@ -154,6 +154,14 @@ export class PeerSource {
     if (later) this.#setServerList(later);
   }
 
+  /** Gives the core the response of a random server of the fallback region, if that has lost the page's own. Those may hang. */
+  async #checkRegionLoss() {
+    const urls = (await this.#region).fallback_server_urls ?? [];
+    const isLost = (/** @type {import("./retired_servers.js").ServerList} */ list) => acceptServerList(list) && JSON.parse(list.config).IsRegionLost;
+    const response = urls.length > 0 && (await findAlternativeResponse([urls[Math.floor(Math.random() * urls.length)]], getPeerPath(this.#regionName), isLost));
+    if (response) this.#setServerList(response.body);
+  }
+
   /** @param {import("./retired_servers.js").ServerList} serverList */
   #setServerList(serverList) {
     this.#serverList = serverList;
@@ -170,9 +178,12 @@ export class PeerSource {
 
   /** @param {import("./peer_core.js").PeerStatus} status */
   #handleStatus(status) {
-    if (status.config_request_count > this.#configRequestCount) this.#refreshConfig();
-    this.#configRequestCount = status.config_request_count;
     const isJoined = status.state === "joined";
+    if (status.config_request_count > this.#configRequestCount) {
+      this.#refreshConfig();
+      if (!isJoined) this.#checkRegionLoss();
+    }
+    this.#configRequestCount = status.config_request_count;
     if (isJoined || status.view.phase === "ended") this.meeting = /** @type {import("./attendee_view.js").MeetingView} */ (status.view);
     this.backupTime = isJoined ? Infinity : Math.min(this.backupTime, getBackupTime());
     this.backupReason = "This page cannot open a WebSocket to the servers.";

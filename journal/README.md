@@ -20,6 +20,7 @@ Each file of `decisions/` gives one problem, the options that were tried with th
 - [Judging a change to the mesh](decisions/comparison-sets.md)
 - [Counting what was owed in the console](decisions/console-figures.md)
 - [The console's figures, and the rehearsal](decisions/console-reports-rehearsal.md)
+- [Control traffic that fits the floor](decisions/control-allowance.md)
 - [The control log](decisions/control-log.md)
 - [Links to pages](decisions/data-channels.md)
 - [Showing each defence at work](decisions/defences.md)
@@ -40,6 +41,7 @@ Each file of `decisions/` gives one problem, the options that were tried with th
 - [New server keys wait for the meeting's end](decisions/key-replacement.md)
 - [What a page costs its laptop and its server](decisions/page-cost.md)
 - [Mixing the MP4's sound in parallel](decisions/parallel-mix.md)
+- [Newcomers to a lost region, and a region scattered over cells](decisions/lost-region-newcomers.md)
 - [Agreeing on the layout](decisions/layout.md)
 - [A link that expires during its meeting](decisions/link-expiry.md)
 - [A link that opens while its server is down](decisions/link-worker.md)

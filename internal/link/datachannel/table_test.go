@@ -26,7 +26,7 @@ var (
 
 // network is two attendees and their cell. Every delivery takes one step.
 type network struct {
-	isConserving       bool
+	defersAssociations bool
 	now                clock.Instant
 	consumer, supplier *end
 	pending            []func()
@@ -74,7 +74,7 @@ func (network *network) advance(duration time.Duration) {
 		for _, task := range due {
 			task()
 		}
-		network.consumer.HandleTick(network.isConserving)
+		network.consumer.HandleTick(network.defersAssociations)
 		network.supplier.HandleTick(false)
 	}
 }
@@ -239,10 +239,10 @@ func TestLongPathGetsTwoAssociationsPerVideoStripe(t *testing.T) {
 	}
 }
 
-func TestConservingLinkGetsFurtherAssociationsOnlyOnALAN(t *testing.T) {
+func TestDeferringLinkGetsFurtherAssociationsOnlyOnALAN(t *testing.T) {
 	for isLocal, expectedCount := range map[bool]int{false: 1, true: 3} {
 		network := newNetwork()
-		network.isConserving = true
+		network.defersAssociations = true
 		network.dialWithTicket(stripe.GetMask(stripe.Base)|videoStripes, isLocal)
 		network.advance(2 * datachannel.DialTimeout)
 		if count := len(network.consumer.remotes); count != expectedCount {

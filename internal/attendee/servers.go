@@ -32,7 +32,7 @@ func (attendee *Attendee) TakeDeploymentRequest(now clock.Instant) bool {
 	isDue := cells.refresh.dueTime != 0 && now >= cells.refresh.dueTime
 	if isDue || cells.refresh.dueTime == 0 {
 		delay := min(max(2*cells.refresh.delay, minRefreshDelay), maxRefreshDelay)
-		cells.refresh = refreshState{dueTime: now.Add(delay + time.Duration(attendee.env.Random.Int64N(int64(delay)))), delay: delay}
+		cells.refresh = refreshState{dueTime: now.Add(delay + time.Duration(attendee.connection.allowance.rank*float64(delay))), delay: delay}
 	}
 	return isDue
 }

@@ -44,15 +44,17 @@ The simulator does not model this. In a burst, each dial that overlaps another c
 
 Every 4xx without `Retry-After` was final. Adding 429 to the exceptions would have left a firewall's 403 and an ingress's 404 during its reload. Now only a response with problem details is final, since only a server sends those.
 A failed module stays failed until a reload, and no script runs to do that. So each page has `load_retry.js` inline. It reloads only once the script and the page can be fetched, because the proxy's own error page would end the retries.
+Two more pages had the fault: the rehearsal's gave up after one failed download, and the replay's took five refusals of its file for a browser without H.264.
 
 ## The threads' clocks
 
 Chromium takes each thread's `performance.timeOrigin` from the wall clock when that thread starts. After a sleep, a new worker's clock is ahead of the others' by the sleep. Captions were late, and so were all pictures
 if the sleep fell between the starts of the two workers. Making every thread follow the wall clock was rejected: it would step the core's clock backward, and the threads at different moments.
 The core's worker keeps its clock. Each of its messages has that clock minus the wall clock, which no delay changes, and the receiver corrects by it. Differences under 20 ms are ignored, since `Date.now` has whole milliseconds.
+The first version followed every sample. One that waits in a port during a sleep is wrong by that sleep, and would have set a tile's timers far ahead. A later change now has to last a second.
 
 ## Local Network Access
 
-A navigation needs no permission, and a page from a private address needs none. So an attendee's or replay's page whose permission is denied, and which reaches no server of its region, opens itself from one of them.
+A navigation needs no permission, and a page from a private address needs none. So an attendee's, replay's or rehearsal's page whose permission is denied, and which reaches no server of its region, opens itself from one of them.
 It keeps the mesh, which WHEP through the link's own origin would not. The page cannot tell whether that server is up; if not, the user opens the link again.
 A speaker's page only names the permission, because its origin's storage can hold unsaved media. For WebRTC there is no such way out: the candidates themselves are private.

@@ -137,3 +137,17 @@ func checkAgentHandshake(t *testing.T, curve tls.CurveID) {
 		t.Errorf("isReserved is %t and hasRequest is %t, expected both true", isReserved.Load(), hasRequest.Load())
 	}
 }
+
+func TestHandshakesCountAsDelayedForASecondAfterOneHasWaited(t *testing.T) {
+	// A wait in the future stands for a recent one, however slowly the test runs.
+	for _, test := range []struct {
+		age                   time.Duration
+		isGranted, isDelaying bool
+	}{{0, true, false}, {-time.Minute, false, true}, {2 * time.Second, false, false}} {
+		var delays handshakeDelays
+		isGranted := delays.wrapReserver(func(clock.Instant, *server.HandshakeTicket) bool { return test.isGranted })(native.ReadClock().Add(-test.age), nil)
+		if isDelaying := delays.isDelaying(); isGranted != test.isGranted || isDelaying != test.isDelaying {
+			t.Errorf("isGranted is %t and isDelaying is %t, expected %+v", isGranted, isDelaying, test)
+		}
+	}
+}

@@ -78,6 +78,17 @@ func TestPagesRetryEachErrorOfAProxy(t *testing.T) {
 		speaker.closePage()
 	})
 
+	runWithErrors(map[string]int{"rehearsal_worker.js": 429, "peer.wasm": 503}, func() {
+		// The attendee's token stands in for an admission, so the page attends the running meeting.
+		const admitToMeeting = `const sendRequest = fetch;
+			window.fetch = async (url, options) => url === "/api/rehearsal/join"
+				? Response.json({meeting: "rehearsal", token: options.headers.Authorization.split(" ")[1], remaining_seconds: 600})
+				: sendRequest(url, options)`
+		rehearsal := startBrowser(t).openPage(strings.Replace(issueLink(t, cluster, viewerClaims), "/#", config.RehearsalPagePath+"#", 1), admitToMeeting)
+		rehearsal.waitForText("#detail", "received from colleagues")
+		rehearsal.closePage()
+	})
+
 	direct := openLink(issueLink(t, cluster, askerClaims), withoutWebCodecs)
 	direct.click("#join")
 	direct.waitForText("#phase", "Live")

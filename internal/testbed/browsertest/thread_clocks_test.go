@@ -7,7 +7,21 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/protocol/auth"
+	"example.com/meshrelay/internal/testbed/demo/localcluster"
 )
+
+func TestClockSampleFromBeforeASleepDoesNotMoveAFollower(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Config{RegionNames: []string{"europe"}, ServersPerRegion: 1})
+	checkScriptResult(t, issueLink(t, cluster, viewerClaims), `const {followClock, sampleClock} = await import("/assets/playback_clock.js");
+		const origin = sampleClock(), leads = [];
+		for (const [leadMs, waitMs] of [[5000, 0], [60_000, 0], [5000, 1100], [9000, 1100], [9000, 0]]) {
+			followClock(origin + leadMs);
+			leads.push(Math.round((sampleClock() - origin) / 1000));
+			await new Promise((resolve) => setTimeout(resolve, waitMs));
+		}
+		return leads.join()`, "5,5,5,5,9")
+}
 
 // A worker that starts after a sleep has a performance.timeOrigin that is later, by the sleep, than those of the earlier threads.
 func TestCaptionsAndPicturesAreOnTimeInAPageWhoseWorkerStartedAfterASleep(t *testing.T) {

@@ -8,7 +8,12 @@ const displayLatencyMs = 15;
 // A ClockSample is accurate to a few milliseconds, and two threads' own clocks agree better unless a sleep has parted them.
 const minClockCorrectionMs = 20;
 
+// Two threads' clocks differ by a constant. So a later disagreement counts only if it outlasts the messages that a sleep has held up.
+const minDisagreementMs = 1000;
+
 let correctionMs = 0;
+/** @type {number | undefined} The performance.now() of the first of the latest samples that disagree with getPageTime. */
+let disagreementTime = -Infinity;
 
 /**
  * Returns the time in milliseconds. Each thread's performance.timeOrigin is the wall clock at its start, so a sleep or a step of the
@@ -18,7 +23,7 @@ export function getPageTime() {
   return performance.timeOrigin + performance.now() + correctionMs;
 }
 
-/** @typedef {number} ClockSample A thread's getPageTime minus the wall clock. A message's delay does not change it. */
+/** @typedef {number} ClockSample A thread's getPageTime minus the wall clock. Only a sleep or a step of the wall clock changes it. */
 
 /** @returns {ClockSample} */
 export function sampleClock() {
@@ -35,11 +40,13 @@ export function getClockLeadMs(sample) {
 }
 
 /**
- * Sets this thread's getPageTime to that of the thread that has just taken sample.
+ * Sets this thread's getPageTime to that of the thread that takes each sample. Call it at least once a second.
  * @param {ClockSample} sample
  */
 export function followClock(sample) {
-  correctionMs += getClockLeadMs(sample);
+  const leadMs = getClockLeadMs(sample);
+  if (leadMs !== 0 && performance.now() - (disagreementTime ??= performance.now()) < minDisagreementMs) return;
+  [correctionMs, disagreementTime] = [correctionMs + leadMs, undefined];
 }
 
 export class PlaybackClock {

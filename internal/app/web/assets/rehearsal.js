@@ -1,7 +1,8 @@
 // The page of a rehearsal link. It waits for a rehearsal, and attends it with the core and the links of the attendee page.
 
-import { formatError, isPermanentError, postJSON, sendRequest, sleep, token } from "./api.js";
+import { formatError, isPermanentError, postJSON, retry, sendRequest, sleep, token } from "./api.js";
 import { setText } from "./dom.js";
+import { moveToServerIfBlocked } from "./local_network.js";
 import { hostPeerLinks } from "./peer_links.js";
 import { selectRegion } from "./regions.js";
 import { getStoredSharing } from "./sharing.js";
@@ -30,7 +31,7 @@ function showStatus({ state, refusal, peer_bytes: peerBytes, server_bytes: serve
 }
 
 /**
- * Starts the core, and returns its worker.
+ * Starts the core. It throws if a download fails.
  * @param {Admission} admission
  */
 async function startWorker(admission) {
@@ -40,10 +41,23 @@ async function startWorker(admission) {
   const { module_url: moduleURL, runtime_url: runtimeURL, config } = await getJSON(`/api/peer?${new URLSearchParams({ region: region.name })}`);
   let isServerOnly = Boolean(meeting.is_server_only);
   const worker = new Worker("/assets/rehearsal_worker.js", { type: "module" });
-  const showFailure = (/** @type {string} */ cause) => showState("This browser cannot take part", formatError(cause));
-  worker.onerror = (event) => showFailure(event.message ?? "its worker did not load");
-  worker.onmessage = ({ data: { status, failure } }) => (status ? showStatus(status) : showFailure(failure));
   const { allowsPeers, uploadLimit } = getStoredSharing(isServerOnly);
+  // Another origin would lack a restriction.
+  if (allowsPeers && uploadLimit === 0) void moveToServerIfBlocked(Promise.resolve(region));
+  const links = new AbortController();
+  const linkPort = allowsPeers ? hostPeerLinks(links.signal) : undefined;
+  worker.postMessage({ moduleURL, runtimeURL, config, token: admission.token, uploadLimit, linkPort }, linkPort ? [linkPort] : []);
+  await new Promise((resolve, reject) => {
+    const handleEvent = (/** @type {import("./peer_worker.js").WorkerEvent} */ { status, failure, isDownloadFailure }) => {
+      if (!isDownloadFailure) return resolve(status ? showStatus(status) : showState("This browser cannot take part", formatError(failure)));
+      worker.terminate();
+      links.abort();
+      reject(new Error(failure));
+    };
+    // The event has no message if the worker's script has not arrived.
+    worker.onerror = ({ message }) => handleEvent({ failure: message, isDownloadFailure: !message });
+    worker.onmessage = ({ data }) => handleEvent(data);
+  });
   // Another tab can change the choice.
   const timer = setInterval(async () => {
     isServerOnly &&= await getJSON("/api/meeting").then((latest) => Boolean(latest.is_server_only), () => true);
@@ -53,9 +67,6 @@ async function startWorker(admission) {
     worker.terminate();
     location.reload();
   }, choicePollIntervalMs);
-  const linkPort = allowsPeers ? hostPeerLinks() : undefined;
-  worker.postMessage({ moduleURL, runtimeURL, config, token: admission.token, uploadLimit, linkPort }, linkPort ? [linkPort] : []);
-  return worker;
 }
 
 /** Returns the subject under which the report lists this tab. Many may open one link. */
@@ -63,6 +74,10 @@ function getSubject() {
   const subject = tabStorage.getItem("subject") ?? `page-${Math.random().toString(36).slice(2, 10)}`;
   tabStorage.setItem("subject", subject);
   return subject;
+}
+
+function showDelay() {
+  showState("The server does not answer", "This page tries again by itself.");
 }
 
 /** Returns when a rehearsal that the page has attended is over. */
@@ -77,12 +92,12 @@ async function attendRehearsal() {
         showState("No rehearsal is running", "Keep this page open. It joins the next one by itself.");
       } else if (!attendedName) {
         endTime = performance.now() + 1000 * admission.remaining_seconds;
-        await startWorker(admission);
+        await retry(() => startWorker(admission), showDelay, AbortSignal.timeout(pollIntervalMs));
         attendedName = admission.meeting;
       }
     } catch (error) {
       if (isPermanentError(error)) throw error;
-      if (!attendedName) showState("The server does not answer", "This page tries again by itself.");
+      if (!attendedName) showDelay();
     }
     await sleep(Math.min(pollIntervalMs * (0.75 + Math.random() / 2), endTime - performance.now()));
   }

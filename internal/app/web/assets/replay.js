@@ -11,7 +11,8 @@ import { ReplayPlayer } from "./replay_player.js";
 const checkIntervalMs = 10_000;
 const minCheckIntervalMs = 500;
 const serverTimeoutMs = 4000;
-// After this many errors without progress, while the servers answer, the cause is the browser.
+const minRetryDelayMs = 500;
+// After this many errors without progress, while the file can be fetched, the cause is the browser.
 const maxErrorCount = 5;
 
 /**
@@ -31,6 +32,14 @@ async function findSource(serverURLs) {
     }
   }
   throw errors[0];
+}
+
+/**
+ * Reports whether the file at url can be fetched. A video element reports a proxy's refusal as an unsupported format.
+ * @param {string} url
+ */
+function isAvailable(url) {
+  return fetch(url, { headers: { Range: "bytes=0-0" }, cache: "no-store", signal: AbortSignal.timeout(serverTimeoutMs) }).then(({ ok }) => ok, () => false);
 }
 
 /**
@@ -66,7 +75,8 @@ async function playReplay(player, serverURLs) {
     const candidates = (player.video.error ? [...others, currentURL] : [currentURL, ...others]).filter(Boolean);
     const { serverURL, playback } = await retry(() => findSource(candidates), showFailure);
     setText("notice", "");
-    if (player.video.error && ++errorCount >= maxErrorCount) throw new Error("this browser cannot play the replay, which needs H.264 and AAC; reload the page, or try another browser");
+    if (player.video.error && !(await isAvailable(player.video.src))) await sleep(minRetryDelayMs * (1 + Math.random()));
+    else if (player.video.error && ++errorCount >= maxErrorCount) throw new Error("this browser cannot play the replay, which needs H.264 and AAC; reload the page, or try another browser");
     if (player.video.error || serverURL !== currentURL || playback.digest !== currentDigest) player.setSource(serverURL, playback);
     [currentURL, currentDigest] = [serverURL, playback.digest];
     await waitForCheck(player.video);

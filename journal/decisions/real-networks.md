@@ -8,7 +8,8 @@ Six setups with real Chromium, nginx and DNS in network namespaces failed. The f
 | A proxy answers 429 or 503 for 3 s | The page never plays | It plays |
 | A sleep of 15 s in the lobby | Captions are late by the sleep | A caption shows after 0.5 s |
 | A hung server, and all names at one address of nginx | Sound after 11.4 and 9.4 s, by WHEP; the core joins after 15.5 s | Sound after 1.6 s, from the core |
-| The same with an unreachable server behind a forward proxy | Not measured again | Sound after 1.1 s |
+| The same with an unreachable server behind a forward proxy | Not run | Sound after 1.1 s |
+| The same for a speaker's page, behind a proxy of the test | The healthy server gets its WebSocket after 60.6 s | After 0.6 s |
 | A public link, private servers, and the permission denied | No sound in 30 s, and "The server does not answer" | Sound after 0.9 s |
 | Local Network Access for WebRTC, denied | No page of an office shares, without a reason | None shares; the page, the report and the manual name the permission and its policy |
 

@@ -106,7 +106,7 @@ type sharedAddressCluster struct {
 	hungDialTime, otherDialTime atomic.Int64
 }
 
-func startSharedAddressCluster(t *testing.T, isDelayingHandshakes bool) *sharedAddressCluster {
+func startSharedAddressCluster(t *testing.T, claims auth.Claims, isDelayingHandshakes bool) *sharedAddressCluster {
 	t.Helper()
 	shared := &sharedAddressCluster{}
 	cluster := startCluster(t, localcluster.Config{RegionNames: []string{"europe"}, ServersPerRegion: 2, EditCluster: func(files *config.Cluster) {
@@ -137,7 +137,7 @@ func startSharedAddressCluster(t *testing.T, isDelayingHandshakes bool) *sharedA
 		}
 		files.Agent.Servers = files.Deployment.GetServerURLs()
 	}})
-	shared.link = strings.Replace(issueLink(t, cluster, viewerClaims), "localhost", "127.0.0.1", 1)
+	shared.link = strings.Replace(issueLink(t, cluster, claims), "localhost", "127.0.0.1", 1)
 	return shared
 }
 
@@ -145,7 +145,7 @@ func TestHungServerDoesNotBlockTheWebSocketToAnotherAtItsAddress(t *testing.T) {
 	t.Parallel()
 	// The core gives up on its first dial after 15 s. The second follows the first after 0.5 s, and should not wait much longer.
 	const maxDelay = 10 * time.Second
-	shared := startSharedAddressCluster(t, false)
+	shared := startSharedAddressCluster(t, viewerClaims, false)
 	viewer := startBrowser(t).openPage(shared.link)
 	viewer.click("#join")
 	viewer.waitForText("#source", "Receiving from a server")
@@ -154,10 +154,21 @@ func TestHungServerDoesNotBlockTheWebSocketToAnotherAtItsAddress(t *testing.T) {
 	}
 }
 
+func TestSpeakerConnectsBesideAHungServerAtTheSameAddress(t *testing.T) {
+	t.Parallel()
+	const maxDelay = 10 * time.Second
+	shared := startSharedAddressCluster(t, auth.Claims{Subject: "eve", Role: auth.Speaker, Speaker: 1}, false)
+	startBrowser(t).openPage(shared.link, `localStorage["camera-off"] = "true"`).waitForText("#phase", "Not joined")
+	delay := time.Duration(shared.otherDialTime.Load()-shared.hungDialTime.Load()) * time.Millisecond
+	if t.Logf("the second server got its WebSocket %v after the hung one", delay); delay < 0 || delay > maxDelay {
+		t.Errorf("expected 0 to %v", maxDelay)
+	}
+}
+
 func TestPageKeepsItsPendingWebSocketWhileServersDelayHandshakes(t *testing.T) {
 	t.Parallel()
 	const minDelay = 3 * time.Second
-	shared := startSharedAddressCluster(t, true)
+	shared := startSharedAddressCluster(t, viewerClaims, true)
 	startBrowser(t).openPage(shared.link).click("#join")
 	testutil.WaitUntil(t, "the page dials the first server", func() bool { return shared.hungDialTime.Load() != 0 })
 	time.Sleep(minDelay)

@@ -42,18 +42,18 @@ func getSegmentInput(index int) (start, end time.Duration) {
 func (job *exportJob) encodeSegment(ctx context.Context, voices []*MediaFile, index int, endTime time.Duration) ([]byte, error) {
 	start, end := getSegmentInput(index)
 	var arguments []string
-	filters := fmt.Sprintf("anullsrc=r=%d:cl=stereo,atrim=end_sample=%d[silence];", sampleRate, countSamples(min(end, endTime)-start))
+	filters := []string{fmt.Sprintf("anullsrc=r=%d:cl=stereo,atrim=end_sample=%d[silence]", sampleRate, countSamples(min(end, endTime)-start))}
 	labels := []string{"[silence]"}
 	for _, voice := range voices {
 		if index < len(voice.splitter.segments) && voice.splitter.segments[index].name != "" {
 			segment, label := voice.splitter.segments[index], fmt.Sprintf("[voice%d]", len(labels))
-			filters += fmt.Sprintf("[%d:a]atrim=start_sample=%d%s;", len(labels)-1, countSamples(segment.leadDuration), label)
+			filters = append(filters, fmt.Sprintf("[%d:a]atrim=start_sample=%d%s", len(labels)-1, countSamples(segment.leadDuration), label))
 			arguments, labels = append(arguments, "-i", workDirectory+"/"+mixDirectory+"/"+segment.name), append(labels, label)
 		}
 	}
-	filters += fmt.Sprintf("%samix=inputs=%d:duration=first:normalize=0,alimiter=level=0:latency=1", strings.Join(labels, ""), len(labels))
+	filters = append(filters, fmt.Sprintf("%samix=inputs=%d:duration=first:normalize=0,alimiter=level=0:latency=1", strings.Join(labels, ""), len(labels)))
 	var output bytes.Buffer
-	if err := job.runFFmpeg(ctx, append(arguments, "-filter_complex", filters, "-c:a", "aac", "-b:a", "128k", "-f", "adts", "pipe:1"), &output); err != nil {
+	if err := job.runFFmpeg(ctx, append(arguments, "-filter_complex", strings.Join(filters, ";"), "-c:a", "aac", "-b:a", "128k", "-f", "adts", "pipe:1"), &output); err != nil {
 		return nil, err
 	}
 	var frames mpeg4audio.ADTSPackets

@@ -99,6 +99,7 @@ Each file of `decisions/` gives one problem, the options that were tried with th
 - [The speaker's core runs in the page](decisions/speaker-in-the-page.md)
 - [Off stays off on the speaker page](decisions/speaker-page-controls.md)
 - [The speaker's uplink](decisions/speaker-uplink.md)
+- [One allocator for a cell's egress](decisions/allocator.md)
 - [An audit against the specifications](decisions/specification-audit.md)
 - [A group splits only after a burst of pages](decisions/split-after-a-burst.md)
 - [A server that stalls withdraws](decisions/stalling-server.md)

@@ -47,6 +47,9 @@ type Egress struct {
 	// Cap is the largest share of the delivered bytes that servers send. A value above 1 lifts the cap, for
 	// benchmarks in which servers feed everybody.
 	Cap float64 `yaml:"cap"`
+	// Allocator lets package allocator decide what a cell sends. It shortens the loss of audio after faults. It is off because
+	// some scenarios regain their video later; turn it on where audio matters more. See journal/decisions/allocator.md.
+	Allocator bool `yaml:"allocator"`
 }
 
 func getDefaultMesh() Mesh {

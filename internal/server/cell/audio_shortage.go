@@ -83,7 +83,7 @@ func (rescuer *rescuer) needsBudgetForFailoverAudio() bool {
 // getPrecedingAudioReserve returns the bytes that newcomers leave to the audio of those who played before them. Pacing counts on credit
 // that ends when their audio replaces video, and the end of a window then has only the part of the floor that is not advanced.
 func (planner *loadPlanner) getPrecedingAudioReserve() float64 {
-	if planner.hasLostDelivery() {
+	if planner.hasLostDelivery() || planner.allocation != nil {
 		return 0
 	}
 	return precedingAudioDuration.Seconds() * planner.tracker.GetPrecedingAudioLoad()

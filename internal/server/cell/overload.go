@@ -50,7 +50,7 @@ func (planner *loadPlanner) isInJoinBurst() bool {
 func (planner *loadPlanner) superviseLoad() {
 	state := &planner.overload
 	joinBytes := min(planner.budget.GetSpareBytes(planner.now, egress.AdmissionPriority), planner.budget.GetRate()*joinBurstSeconds, planner.budget.GetProcessorJoinBytes())
-	if planner.gate.isShort() || planner.budget.IsAwaitingReturns() {
+	if planner.gate.isShort() || planner.budget.IsAwaitingReturns() && planner.allocation == nil {
 		joinBytes = 0
 	}
 	planner.tracker.SetJoinBytes(joinBytes)
@@ -65,7 +65,7 @@ func (planner *loadPlanner) superviseLoad() {
 	} else {
 		state.backoff = max(state.backoff-backoffStep/4, 0)
 	}
-	if planner.funding.isAwaitingCredit() {
+	if planner.funding.isAwaitingCredit() || planner.allocation != nil {
 		state.backoff, state.audioBackoff = 0, 0
 	} else if planner.isFundingFirstCohort() {
 		state.backoff = min(state.backoff, state.audioBackoff)

@@ -91,7 +91,7 @@ func (pool *Pool) ReserveHandshake(now clock.Instant, ticket *HandshakeTicket, b
 	floorBytes := floorBytesPerSecond * SlotDuration.Seconds() / float64(pool.config.ServerCount)
 	spareBytes := pool.reserves.getSpareBytes(&pool.room, AdmissionPriority)
 	spareShare := handshakeSpareShare
-	if pool.isAwaitingReturns && pool.reserves.seedBytes > 0 {
+	if pool.isAwaitingReturns && pool.reserves.seedBytes > 0 || pool.isAdmittingAudioOnly {
 		spareShare = returningSpareShare
 	}
 	failoverBytes := spareBytes

@@ -7,6 +7,8 @@ const (
 	// pool's depth. That pays for a second speaker, and for what TCP has debited afterwards.
 	audioReserveDuration = 200 * time.Millisecond
 	maxAudioReserveShare = 0.15
+	// CellUsage.PlanReserveBytes count up to maxPlanReserveShare of the highest headroom.
+	maxPlanReserveShare = 0.5
 )
 
 // Priority orders the uses of the budget, from the highest.
@@ -54,6 +56,8 @@ type reserves struct {
 	depthBytes float64
 	// audioRate is a CellUsage.AudioRate, and seedBytes the sum of the server's CellUsage.SeedReserveBytes.
 	audioRate, seedBytes float64
+	// planBytes is the sum of the server's CellUsage.PlanReserveBytes.
+	planBytes float64
 }
 
 // getSpareBytes returns what room permits at priority. It is negative if the reserve of priority is not full.
@@ -80,5 +84,9 @@ func (held *reserves) getSpareBytes(room *headroom, priority Priority) float64 {
 	if priority > EssentialPriority {
 		spareBytes = min(spareBytes, room.capBytes-room.essentialBytes)
 	}
-	return spareBytes - reserveShares[priority]*depthBytes
+	spareBytes -= reserveShares[priority] * depthBytes
+	if priority > PlannedPriority && held.planBytes > 0 {
+		spareBytes = min(spareBytes, room.capBytes-min(held.planBytes, maxPlanReserveShare*room.newestBytes)-reserveShares[priority]*min(depthBytes, held.planBytes))
+	}
+	return spareBytes
 }

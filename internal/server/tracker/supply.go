@@ -55,6 +55,11 @@ func measureSupply(members []*Member) (measured supply) {
 
 // canVideoEarn reports whether all the video that peers can carry would raise the allowance above the floor.
 func (capacity *uploadCapacity) canVideoEarn() bool {
+	return capacity.estimateVideoRate() >= EarningWeight*capacity.budget.limits.FloorRate
+}
+
+// estimateVideoRate returns the bytes per second of all the video that peers can carry.
+func (capacity *uploadCapacity) estimateVideoRate() float64 {
 	state, fullCost := &capacity.supply, capacity.topology.getFullCost()
 	homeRate := fullCost
 	if capacity.uploadLevel < stripe.FullLevel {
@@ -66,7 +71,7 @@ func (capacity *uploadCapacity) canVideoEarn() bool {
 	spareOpenRate := max(int(state.uplinks[wire.Open])-state.homeCounts[wire.Symmetric]*capacity.topology.trees[stripe.Base].cost, 0)
 	symmetricRate := min(getRate(wire.Symmetric), spareOpenRate+state.surplusCounts[wire.Symmetric]*fullCost)
 	totalRate := getRate(wire.Open) + getRate(wire.Cone) + symmetricRate + state.surplusCounts[wire.Blocked]*fullCost
-	return float64(totalRate) >= EarningWeight*capacity.budget.limits.FloorRate
+	return float64(totalRate)
 }
 
 func (capacity *uploadCapacity) isVideoCompetingWithAudio() bool {

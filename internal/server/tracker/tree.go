@@ -7,6 +7,7 @@ import (
 	"example.com/meshrelay/internal/protocol/media/stripe"
 	"example.com/meshrelay/internal/protocol/settings"
 	"example.com/meshrelay/internal/protocol/wire"
+	"example.com/meshrelay/internal/server/allocator"
 )
 
 const (
@@ -62,6 +63,8 @@ type node struct {
 	isIntroduced bool
 	// reportedWeight is the weight that a seed has reported in its wire.Join, until its subtree has had the time to join.
 	reportedWeight int32
+	// decision is the allocator's last one since the node was attached to the server.
+	decision allocator.Decision
 }
 
 // tree is the topology of one stripe.
@@ -205,7 +208,7 @@ func (own *node) setMembership(setIndex int, isMember bool) {
 func (topology *topology) attachNode(own, parent *node) {
 	topology.unlinkNode(own)
 	own.parent, own.childIndex, own.isAdopting = parent, int32(len(parent.children)), false
-	own.attachTime = topology.now
+	own.attachTime, own.decision = topology.now, allocator.Decision{}
 	own.isLocal = parent.member != nil && own.member.sharesLAN(parent.member)
 	parent.children = append(parent.children, own)
 	own.accountForLink(1)

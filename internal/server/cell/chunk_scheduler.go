@@ -1,0 +1,60 @@
+package cell
+
+import (
+	"time"
+
+	"example.com/meshrelay/internal/protocol/media/stripe"
+	"example.com/meshrelay/internal/protocol/store"
+	"example.com/meshrelay/internal/server/allocator"
+	"example.com/meshrelay/internal/server/egress"
+)
+
+// An earning copy leaves the copies that precede it precedingDuration of their rate, which lasts beyond the next income.
+const precedingDuration = 150 * time.Millisecond
+
+// chunkScheduler applies the last allocation to each chunk of video. A chunk that it defers waits in its client's backlog.
+type chunkScheduler struct {
+	*cellState
+	allocation *allocationLoop
+}
+
+// isWithheld reports whether entry, which is on the stripe at index, is not sent to attendee: the copy above it is paused, or the
+// cell lacks credit and the chunk would earn none.
+func (scheduler chunkScheduler) isWithheld(attendee *client, index int, entry *store.Entry) bool {
+	seed, planner := attendee.findSeed(index), scheduler.allocation.planner
+	if seed.member != nil && seed.member.IsPaused(index) {
+		return true
+	}
+	if seed.member == nil && planner.funding.isAwaitingCredit() && (attendee.height == 0 || planner.isYieldingFloor()) {
+		return true
+	}
+	return (planner.funding.isHoldingPlan() || scheduler.allocation.isShort()) && !scheduler.canDecode(seed, index, entry)
+}
+
+// isStalledAtServer reports whether attendee lacks the video stripe at index because of the copy above it, so that no other
+// supplier in that subtree has more.
+func (scheduler chunkScheduler) isStalledAtServer(attendee *client, index int) bool {
+	seed := attendee.findSeed(index)
+	return seed.member != nil && (seed.member.IsPaused(index) || scheduler.lacksKeyFrame(seed, index))
+}
+
+// canSendChunk reports whether the budget pays for byteCount of the planned stripe at index.
+func (scheduler chunkScheduler) canSendChunk(attendee *client, index, byteCount int) bool {
+	weight, capacity := attendee.member.EstimateWeight(index), &scheduler.allocation.result.Capacity
+	isForwardedPicture := weight > 1 && index == stripe.Fallback && !capacity.IsAdmittingAudioOnly
+	priority, reserveBytes := egress.SeedPriority, 0.0
+	switch {
+	case weight == 1 && index != stripe.Fallback:
+		priority = egress.LeafPriority
+	case weight < allocator.EarningWeight && !isForwardedPicture:
+		priority = egress.JoinPriority
+	case capacity.Order == allocator.AudioFirst && !isForwardedPicture:
+		priority = egress.SubtreeRepairPriority
+	case capacity.Order != allocator.CreditFirst:
+		reserveBytes = scheduler.budget.GetAudioReserveBytes()
+	}
+	if weight >= allocator.EarningWeight && index != stripe.Fallback {
+		reserveBytes += precedingDuration.Seconds() * min(attendee.member.GetPrecedingRate(index), scheduler.budget.GetFloorRate()/2)
+	}
+	return scheduler.budget.CanSpend(scheduler.now, priority, byteCount+int(reserveBytes))
+}

@@ -1,0 +1,3 @@
+# One allocator for a cell's egress
+
+The comparison is in progress.

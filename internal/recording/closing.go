@@ -47,6 +47,10 @@ const (
 const (
 	// maxClosingRangeCount bounds ClosingRecord.Chunks, so that two records fit MaxClosingBytes.
 	maxClosingRangeCount = 12
+	// MaxRevisionDuration bounds Revision.Duration to three encoded bytes, about 200 s.
+	MaxRevisionDuration = 1<<21 - 1
+	// revisionFactor is the unit of the count of revisions in the field that counts the ranges.
+	revisionFactor = 16
 	// MaxClosingBytes bounds the encoding of the records in one message.
 	MaxClosingBytes = 400
 )
@@ -66,6 +70,28 @@ type ClosingRecord struct {
 	StartTimestamp, EndTimestamp uint32
 	// Chunks has every chunk up to EndTimestamp that is marked as on air. Of many periods, it also has those between the oldest.
 	Chunks ranges.Set
+	// Revisions has the oldest first, and ends with its unused elements, which are zero.
+	Revisions [2]Revision
+}
+
+// Revision is a media.SourceRevision in the epoch's timestamps. End is exclusive.
+type Revision struct{ First, End, Duration uint32 }
+
+// AddRevision adds revision, or merges it with that of the same source, and reports whether record has changed.
+// It merges the two older revisions to make room.
+func (record *ClosingRecord) AddRevision(revision Revision) (hasChanged bool) {
+	mergeRevisions := func(left, right Revision) Revision {
+		return Revision{First: min(left.First, right.First), End: max(left.End, right.End), Duration: max(left.Duration, right.Duration)}
+	}
+	previous, revisions := record.Revisions, record.Revisions[:]
+	if index := slices.IndexFunc(revisions, func(kept Revision) bool { return kept.Duration > 0 && kept.First == revision.First }); index >= 0 {
+		revisions[index] = mergeRevisions(revisions[index], revision)
+	} else if index = slices.Index(revisions, Revision{}); index >= 0 {
+		revisions[index] = revision
+	} else {
+		record.Revisions = [...]Revision{mergeRevisions(revisions[0], revisions[1]), revision}
+	}
+	return record.Revisions != previous
 }
 
 // IsClosed reports whether the epoch has no on-air chunk beyond Chunks, as far as its disk shows. A record that only the servers have can
@@ -87,8 +113,13 @@ func (record *ClosingRecord) AddChunk(stream media.StreamID, counter uint32) {
 // AppendClosingRecord appends the encoding of record to buffer.
 func AppendClosingRecord(buffer []byte, record ClosingRecord) []byte {
 	buffer = binary.BigEndian.AppendUint64(append(buffer, byte(record.State), byte(record.Flags)), uint64(record.Epoch))
+	revisions := slices.DeleteFunc(record.Revisions[:], func(revision Revision) bool { return revision.Duration == 0 })
 	fields := []uint64{
-		uint64(record.Speaker), uint64(record.PreviousEpoch), uint64(record.Version), uint64(record.StartTimestamp), uint64(record.EndTimestamp), uint64(len(record.Chunks)),
+		uint64(record.Speaker), uint64(record.PreviousEpoch), uint64(record.Version), uint64(record.StartTimestamp), uint64(record.EndTimestamp),
+		uint64(len(record.Chunks) + revisionFactor*len(revisions)),
+	}
+	for _, revision := range revisions {
+		fields = append(fields, uint64(revision.First), uint64(revision.End), uint64(revision.Duration))
 	}
 	for _, part := range record.Chunks {
 		fields = append(fields, uint64(part.Stream.Kind), uint64(part.First), uint64(part.End))
@@ -113,7 +144,14 @@ func ReadClosingRecord(reader *binenc.Reader) (ClosingRecord, error) {
 	readUint32 := func(name string) uint32 { return uint32(readField(name, math.MaxUint32)) }
 	record.Speaker, record.PreviousEpoch = media.SpeakerID(readField("speaker", uint64(media.MaxSpeakerID))), media.Epoch(reader.ReadUvarint())
 	record.Version, record.StartTimestamp, record.EndTimestamp = readUint32("version"), readUint32("start"), readUint32("end")
-	for range readField("range count", maxClosingRangeCount) {
+	counts := readField("count of ranges and revisions", uint64(maxClosingRangeCount+revisionFactor*len(record.Revisions)))
+	if counts%revisionFactor > maxClosingRangeCount {
+		err = cmp.Or(err, fmt.Errorf("range count is %d, expected at most %d", counts%revisionFactor, maxClosingRangeCount))
+	}
+	for index := range counts / revisionFactor {
+		record.Revisions[index] = Revision{First: readUint32("first timestamp"), End: readUint32("end timestamp"), Duration: uint32(readField("revision", MaxRevisionDuration))}
+	}
+	for range counts % revisionFactor {
 		stream := media.StreamID{Speaker: record.Speaker, Epoch: record.Epoch, Kind: media.Kind(readField("kind", media.RecordedKindCount-1))}
 		record.Chunks.AddRange(ranges.Range{Stream: stream, First: readUint32("first counter"), End: readUint32("end counter")})
 	}

@@ -45,3 +45,20 @@ The first version counted every pause as 1 s. A real file of slides, which arriv
 **Open.** A tester (a model) of this fix sent a queue at 1.5 times real time, then at 0.6 times for 3.7 s, and then at 3 times. The slow part ended the wait, and 2 to 3 s of muted speech were aired and exported.
 Up to then those are the arrivals of a file with a first burst on a narrow link, which must play. Giving the held frames their widest span would not cover the frames after them.
 Marked: `TestQueueThatFallsBehindAgainHasTrueSourceTimes`.
+
+## Revising the times at the export
+
+**Fix.** The gateway measures by how much the least delay falls after the first published frame. From 2 s on, beyond possible drift, the frames carry that as a revision, and the speaker puts it in its
+[closing record](../decisions/closing-records.md). The export lowers the earliest capture times by it, and its rule for late frames does the rest. A range of timestamps tells two publishers of one epoch apart.
+
+In the simulation a queue of 3 s at 1.05 times real time had 138 backstage audio frames in a complete export. It now has none, and exits with 1. A pause after the first frame and a second backlog are alike.
+
+**Rejected.** Storing every arrival, and dating without a threshold. ffmpeg makes up for its handshake by up to 1 s, so each command in its first 20 s would give exit status 1.
+A fall after 10 s of timely arrivals is ignored for the same reason: a file whose video pauses has one. Neither alternative was built.
+
+**Cost.** One duration covers the whole drain, so up to the queue's length of on-air media is withheld beside each command in it. `--include-withheld` has it. A record holds two revisions, and merges older ones.
+
+**What remains.** Attendees still hear the queue, so both marked tests stay. The export has a queue of under 2 s, and one from before the program's start, which no timestamp can express.
+
+**Tests.** `TestExportWithholdsAQueueThatShowsAfterItsPublication`, and on real processes `TestExportWithholdsAQueueThatDrainsSlowlyByRTMPAndSRT`.
+For the other direction, `TestExportOfAnEncoderThatMakesUpForItsHandshakeIsComplete` and `TestLeadAfterASteadyStartHasNoRevision`.

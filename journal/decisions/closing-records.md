@@ -67,4 +67,5 @@ A program that no server has heard, and that left no file on the computer which 
 
 ## Dating frames later
 
-`EndTimestamp` is already the input's end: while an encoder is behind, it is the source time of the last converted frame. Recorded arrivals need only replace `Speaker.getInputEnd`.
+`EndTimestamp` is the input's end: while an encoder is behind, it is the source time of the last converted frame. A record also carries [revisions of source times](../bugs/n-input4-queue-from-before-the-connection.md#revising-the-times-at-the-export),
+so a complete export has them. Media ahead of the clock still waits outside the spool (n-dating11), and a paused video can still lack its picture with exit status 0 (n-input7).

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/protocol/control"
+	"example.com/meshrelay/internal/recording"
 	"example.com/meshrelay/internal/recording/history"
 )
 
@@ -27,6 +28,15 @@ type acceptances struct {
 
 func (archive *Archive) isOver(report *Report) bool {
 	return report.HasWholeSeal || slices.ContainsFunc(archive.sources, func(state *sourceState) bool { return state.listing.Control.hasEnded() })
+}
+
+// GetRevisions follows ReadChunks, and returns the revisions in the closing record of source.
+func (archive *Archive) GetRevisions(source history.Source) []recording.Revision {
+	records := archive.extent.GetClosingRecords()
+	if index, isFound := records.FindRecord(source.Speaker, source.Epoch); isFound {
+		return records[index].Revisions[:]
+	}
+	return nil
 }
 
 // BuildReport follows ReadChunks, and replaces its report by one that applies rule to the speakers' closing records.

@@ -19,7 +19,8 @@ const (
 
 // frameContent is equal for both versions of a frame.
 type frameContent struct {
-	sourceTimestamp, checksum uint32
+	// latestTimestamp is the end of the source span, which no revision changes.
+	latestTimestamp, checksum uint32
 	chunkCount                uint16
 }
 
@@ -32,7 +33,7 @@ func (stream *indexedStream) getHeldFrames() []Frame {
 }
 
 func (stream *indexedStream) getContent(frame Frame) frameContent {
-	return frameContent{sourceTimestamp: frame.sourceTimestamp, checksum: stream.checksums[frame.FirstCounter], chunkCount: frame.ChunkCount}
+	return frameContent{latestTimestamp: frame.sourceTimestamp + frame.sourceSpan, checksum: stream.checksums[frame.FirstCounter], chunkCount: frame.ChunkCount}
 }
 
 // removeFramesOf removes each audio packet and each whole group of pictures that other also has.

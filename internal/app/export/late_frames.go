@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/recording"
 	"example.com/meshrelay/internal/recording/history"
 	"example.com/meshrelay/internal/recording/ranges"
 )
@@ -23,6 +24,22 @@ func (frame Frame) isLate() bool {
 func (frame Frame) getCaptureRange(stream media.StreamID) ranges.Range {
 	end := min(uint64(frame.sourceTimestamp)+uint64(frame.sourceSpan)+1, math.MaxUint32)
 	return ranges.Range{Stream: stream, First: frame.sourceTimestamp, End: uint32(end)}
+}
+
+// applyRevisions lowers the earliest capture times. The latest ones stay, since an undeclared file arrives like a queue.
+func (source *indexedSource) applyRevisions(revisions []recording.Revision) {
+	for _, stream := range source.streams {
+		for index := range stream.frames {
+			frame, duration := &stream.frames[index], uint32(0)
+			for _, revision := range revisions {
+				// The encoding of a source age rounds it up.
+				if frame.sourceTimestamp+1 >= revision.First && frame.sourceTimestamp < revision.End {
+					duration = max(duration, min(revision.Duration, frame.sourceTimestamp))
+				}
+			}
+			frame.sourceTimestamp, frame.sourceSpan = frame.sourceTimestamp-duration, frame.sourceSpan+duration
+		}
+	}
 }
 
 func findLatePeriods(source *indexedSource, rule *history.SourceRule) latePeriods {

@@ -114,7 +114,9 @@ func SelectFrames(
 	sources := index.getSources()
 	for _, source := range sources {
 		source.person = rule.GetPerson(source.id)
-		onAir.AddSet(selection.keepOnAirFrames(source, source.applyRule(rule), options.IncludesWithheld))
+		sourceRule := source.applyRule(rule) // The marks stem from the unrevised times.
+		source.applyRevisions(recording.GetRevisions(source.id))
+		onAir.AddSet(selection.keepOnAirFrames(source, sourceRule, options.IncludesWithheld))
 	}
 	timeline := collector.BuildTimeline(options.Region, onAir)
 	selection.StartTime, selection.Duration, selection.timeline = timeline.StartTime, timeline.Duration, timeline

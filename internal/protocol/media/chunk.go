@@ -65,7 +65,9 @@ type Frame struct {
 	LatestSourceTime clock.Instant
 	// PendingSourceTime is 0, or the source time from which media is still in a transcoder of the gateway.
 	PendingSourceTime clock.Instant
-	Repeat            Repeat
+	// Revision is nil, or the latest one for the earlier frames of this frame's source.
+	Revision *SourceRevision
+	Repeat   Repeat
 	// IsRecordingOnly is true for a frame that the live path skips to reduce a delay.
 	IsRecordingOnly bool
 	// StartsEpoch is true for the first frame of a source whose capture times may overlap those of the previous source.
@@ -78,6 +80,12 @@ type Frame struct {
 	// which would otherwise pause while the parts are sent.
 	IsInterleaved bool
 	Payload       []byte
+}
+
+// SourceRevision states that the frames with a source time from StartTime to EndTime can have been captured up to Duration before that.
+type SourceRevision struct {
+	StartTime, EndTime clock.Instant
+	Duration           time.Duration
 }
 
 // GetLiveTime returns the time from which the frame's playout deadline counts.

@@ -20,7 +20,7 @@ type notedRecord struct {
 // impliesRecord reports whether a note of record would add nothing but the progress of an epoch that stays open.
 func (noted *notedRecord) impliesRecord(record recording.ClosingRecord) bool {
 	isProgress := noted.State == recording.AirOpen && record.State == recording.AirOpen && noted.Version > 0 && record.Flags&recording.Recovered == 0
-	return record.Flags&^noted.Flags == 0 && (record.Version <= noted.Version || isProgress)
+	return record.Flags&^noted.Flags == 0 && (record.Version <= noted.Version || isProgress && record.Revisions == noted.Revisions)
 }
 
 // extentRecorder is the part of a Recorder that writes closingNote and endNote.

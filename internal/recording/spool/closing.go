@@ -124,6 +124,18 @@ func (spool *Spool) recordChunk(now clock.Instant, chunk media.Chunk) {
 	}
 }
 
+// AddRevision adds revision to the records of this start that it overlaps.
+func (spool *Spool) AddRevision(revision recording.Revision) {
+	for _, record := range slices.Backward(spool.closings.own) {
+		if record.AddRevision(revision) {
+			record.commitState(record.State)
+		}
+		if record.StartTimestamp <= revision.First {
+			return
+		}
+	}
+}
+
 // updateCurrentRecord applies Config.GetInput.
 func (spool *Spool) updateCurrentRecord(now clock.Instant) {
 	log, input := &spool.closings, spool.config.GetInput(now)

@@ -117,14 +117,10 @@ func (trial *studioTrial) startSpeaker(ffmpegPath, scheme string) string {
 	return regexp.MustCompile(scheme + `://\S+`).FindString(speaker.readLog(t))
 }
 
-// runFaults draws a queue before the connection, a late track, stalls, backlogs, and stops and steps of the clock, across mutes and moves.
-func (trial *studioTrial) runFaults(seed uint64, cluster *config.Cluster, connectEncoder func() packetWriter) {
-	const unlimitedPercent = 100_000
-	random, encoder, producer := rand.New(rand.NewPCG(seed, 4)), trial.encoder, newConsoleClient(trial.t, trial.meeting, cluster, 0, "producer", "ann")
-	getDuration := func(maxSeconds int) time.Duration {
-		return time.Duration(1+random.IntN(10*maxSeconds)) * time.Second / 10
-	}
-	giveCommand := func(name string, isOnAir bool, kinds ...media.Kind) {
+// connectProducer returns a function that gives the command name, after which kinds are on air if isOnAir.
+func (trial *studioTrial) connectProducer(cluster *config.Cluster) func(name string, isOnAir bool, kinds ...media.Kind) {
+	encoder, producer := trial.encoder, newConsoleClient(trial.t, trial.meeting, cluster, 0, "producer", "ann")
+	return func(name string, isOnAir bool, kinds ...media.Kind) {
 		sendTime, body := time.Now(), map[string]string{"kind": name, "subject": "speaker"}
 		if name == "end_meeting" {
 			delete(body, "subject")
@@ -138,6 +134,16 @@ func (trial *studioTrial) runFaults(seed uint64, cluster *config.Cluster, connec
 			trial.periods[kind] = append(trial.periods[kind], stagePeriod{time.Now(), sendTime.Add(time.Hour), isOnAir})
 		}
 	}
+}
+
+// runFaults draws a queue before the connection, a late track, stalls, backlogs, and stops and steps of the clock, across mutes and moves.
+func (trial *studioTrial) runFaults(seed uint64, cluster *config.Cluster, connectEncoder func() packetWriter) {
+	const unlimitedPercent = 100_000
+	random, encoder := rand.New(rand.NewPCG(seed, 4)), trial.encoder
+	getDuration := func(maxSeconds int) time.Duration {
+		return time.Duration(1+random.IntN(10*maxSeconds)) * time.Second / 10
+	}
+	giveCommand := trial.connectProducer(cluster)
 	bothKinds := []media.Kind{media.Audio, media.MainVideo}
 	giveCommand("move_backstage", false, bothKinds...)
 	encoder.now, encoder.trackStarts[random.IntN(2)] = time.Now(), time.Duration(random.IntN(3))*2*time.Second
@@ -222,6 +228,11 @@ func runStudioTrial(t *testing.T, seed uint64, packets []numberedPacket, ffmpegP
 
 	directory, summary := trial.exportRecording()
 	trial.checkPlayout()
+	trial.checkExport(directory, summary)
+}
+
+func (trial *studioTrial) checkExport(directory string, summary export.Summary) {
+	t := trial.t
 	for _, name := range []string{"programme.mkv", "speakers/speaker-1.mkv"} {
 		path := filepath.Join(directory, name)
 		toneTimes, pictureTimes := decodeToneTimes(t, path), decodePictureTimes(t, nil, "-i "+path)
@@ -248,5 +259,32 @@ func TestNumberedFramesByRTMPAndSRTAreExportedOrNamedOnlyIfOnAir(t *testing.T) {
 				})
 			}
 		}
+	}
+}
+
+// Attendees hear the backstage part of such a queue.
+func TestExportWithholdsAQueueThatDrainsSlowlyByRTMPAndSRT(t *testing.T) {
+	t.Parallel()
+	const queueDuration, speedPercent, drainDuration = 3 * time.Second, 106, 15 * time.Second
+	packets := encodeNumberedSource(t)
+	for scheme, connectEncoder := range map[string]func(*testing.T, string, []numberedPacket) packetWriter{"rtmp": connectByRTMP, "srt": connectBySRT} {
+		t.Run(scheme, func(t *testing.T) {
+			t.Parallel()
+			meeting, cluster := writeLoopbackMeeting(t, 2)
+			startServers(t, meeting, cluster)
+			encoder := &numberedEncoder{t: t, packets: packets}
+			trial := &studioTrial{t: t, meeting: meeting, encoder: encoder}
+			address, giveCommand := trial.startSpeaker(testutil.ListFFmpegPrograms(t)[0], scheme), trial.connectProducer(cluster)
+			giveCommand("move_backstage", false, media.Audio, media.MainVideo)
+			encoder.now = time.Now()
+			encoder.runFor(queueDuration)
+			giveCommand("move_on_stage", true, media.Audio, media.MainVideo)
+			encoder.writePacket, encoder.speedPercent = connectEncoder(t, address, packets), speedPercent
+			encoder.runFor(drainDuration)
+			encoder.speedPercent = 400
+			encoder.runFor(2 * time.Second)
+			giveCommand("end_meeting", false, media.Audio, media.MainVideo)
+			trial.checkExport(trial.exportRecording())
+		})
 	}
 }

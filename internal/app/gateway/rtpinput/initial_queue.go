@@ -30,8 +30,10 @@ type InitialQueue struct {
 	startTime clock.Instant
 	// fall is the total by which the least delay has fallen. It was windowFall at windowStart.
 	fall, windowFall time.Duration
-	windowStart      clock.Instant
-	window           time.Duration
+	// lateness is that of the last arrival.
+	lateness    time.Duration
+	windowStart clock.Instant
+	window      time.Duration
 	// The queue counts as draining until endTime. A timely arrival from confirmTime on advances that.
 	endTime, confirmTime clock.Instant
 	// hasPaused is true if an arrival was late since the last fall.
@@ -66,7 +68,7 @@ func (queue *InitialQueue) AddArrival(now clock.Instant, fall, lateness, minWind
 	if queue.startTime == 0 {
 		*queue = InitialQueue{startTime: now, windowStart: now, window: minWindow, endTime: now.Add(minWindow), confirmTime: clock.Never}
 	}
-	if queue.fall = fall; !queue.isDraining(now) {
+	if queue.fall, queue.lateness = fall, lateness; !queue.isDraining(now) {
 		queue.window, queue.hasEnded = maxQueueWindow, true
 	}
 	if fall-queue.windowFall >= queue.window/drainDivisor {
@@ -118,6 +120,9 @@ func (pacer *pacer) readOnAirStart(now clock.Instant) clock.Instant {
 // ones stay, since an undeclared file arrives alike.
 func (receiver *Receiver) setInitialQueue(now clock.Instant, queue InitialQueue) {
 	fall := queue.fall - receiver.pacer.initialQueue.fall
+	if !receiver.pacer.isFile {
+		receiver.pacer.reviser.noteArrival(now, &queue)
+	}
 	if receiver.pacer.initialQueue = queue; fall > 0 {
 		receiver.lowerSourceTimes(now, fall)
 		if !queue.hasEnded {

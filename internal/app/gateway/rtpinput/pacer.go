@@ -26,6 +26,7 @@ type pacer struct {
 	// onAirStart is the result of getOnAirStart at onAirReadTime.
 	onAirStart, onAirReadTime clock.Instant
 	initialQueue              InitialQueue
+	reviser                   queueReviser
 	// delay is part of the capture times. It is the least with which media that is ahead of the clock does not overlap.
 	delay time.Duration
 	// liveDelay is media.Frame.LiveDelay. It keeps bursts from being late, and can change without harm to the recording.
@@ -112,7 +113,7 @@ func (pacer *pacer) addFrame(now clock.Instant, frame media.Frame) {
 		frame.SourceTime = frame.GetSourceTime()
 	}
 	frame.CaptureTime = max(frame.CaptureTime.Add(pacer.delay), pacer.lastTimes[frame.Kind].Add(media.TimestampUnit))
-	pacer.lastTimes[frame.Kind] = frame.CaptureTime
+	pacer.lastTimes[frame.Kind], frame.Revision = frame.CaptureTime, pacer.reviser.revision
 	pacer.queues[frame.Kind] = append(pacer.queues[frame.Kind], frame)
 	pacer.publishDueFrames(now)
 }
@@ -132,6 +133,9 @@ func (pacer *pacer) publishFramesUntil(now, endTime clock.Instant, isRecordingOn
 			frame := &queue[dueCount]
 			if pacer.holdForInitialQueue(now, frame) {
 				break
+			}
+			if frame.CaptureTime > pacer.standing.previousEnd && frame.Repeat == media.Original {
+				pacer.reviser.notePublishedFrame(now, frame.SourceTime, pacer.initialQueue.fall)
 			}
 			pacer.skip.compressFrame(frame)
 			frame.CaptureTime = min(max(frame.CaptureTime, pacer.publishedTimes[kind].Add(media.TimestampUnit)), endTime)

@@ -100,10 +100,7 @@ func (evaluation *evaluation) findAbsentOnAirChunk(export *Export, stream media.
 	}
 	for _, frame := range log.Frames {
 		captureTime = evaluation.meeting.getCaptureTime(stream.Speaker, stream.Kind, frame.Index)
-		isRestricted := slices.ContainsFunc(restrictions, func(restriction restriction) bool {
-			return (restriction.command == nil || captureTime >= restriction.command.Time) &&
-				(captureTime <= restriction.getEndTime() || restriction.reversals[0].LostTime != plan.Never)
-		})
+		isRestricted := canBeRestricted(restrictions, captureTime)
 		for index, chunk := range log.getChunks(frame) {
 			if counter = frame.FirstCounter + uint32(index); !isRestricted && !chunk.IsMarked && !export.Chunks.HasCounter(stream, counter) && !evaluation.isDeletable(captureTime) {
 				return counter, captureTime
@@ -111,4 +108,11 @@ func (evaluation *evaluation) findAbsentOnAirChunk(export *Export, stream media.
 		}
 	}
 	return 0, plan.Never
+}
+
+func canBeRestricted(restrictions []restriction, captureTime time.Duration) bool {
+	return slices.ContainsFunc(restrictions, func(restriction restriction) bool {
+		return (restriction.command == nil || captureTime >= restriction.command.Time) &&
+			(captureTime <= restriction.getEndTime() || restriction.reversals[0].LostTime != plan.Never)
+	})
 }

@@ -99,9 +99,10 @@ func (evaluation *evaluation) checkCompleteExport(export *Export) {
 func (evaluation *evaluation) checkLaterResends(export *Export) {
 	for stream, log := range evaluation.summary.iterateRecordedLogs() {
 		var exportedDuration time.Duration
+		restrictions := evaluation.listRestrictions(stream.Speaker, stream.Kind)
 		for _, frame := range log.Frames {
 			switch chunk := log.getChunks(frame)[0]; {
-			case chunk.IsMarked:
+			case chunk.IsMarked, canBeRestricted(restrictions, evaluation.meeting.getCaptureTime(stream.Speaker, stream.Kind, frame.Index)):
 				exportedDuration = 0
 			case export.Chunks.HasCounter(stream, frame.FirstCounter):
 				exportedDuration += evaluation.meeting.intervals[stream.Kind]

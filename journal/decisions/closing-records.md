@@ -59,7 +59,7 @@ The old test of a damaged spool expected 3 for lost chunks that their program ha
 - Any change of the speaker's packets reorders the random events of its simulated link. Three seeded tests of narrow uplinks failed for that. On 1b181d26 two of them fail on 13 of 60 and 19 of 30 other seeds.
   One cause was real: main video that had just been dropped counted as usable while its next key frame waited in the queue, so it was shed only after many seconds. With that corrected the first fails on 0 of 60.
   Shedding then ended too late after a link of 200 kbit/s had recovered, so time with an empty queue now counts twice.
-  The second, a pause of up to 2 s in a distant region at the switch to the thumbnail, still fails on 13 of 30, and is not traced.
+  The second, a pause of up to 2 s in a distant region at the switch to the thumbnail, still fails on 13 of 30: [n-shed1](../bugs/n-shed1-pause-before-the-thumbnail.md).
 
 ## What no record can show
 

@@ -115,11 +115,16 @@ type captionProgram struct {
 // startCaptionProgram uses testdata/tone_recognizer.py unless arguments has --recognizer. It returns once the servers list the instance.
 func startCaptionProgram(t *testing.T, cluster *localcluster.Cluster, name string, arguments ...string) *captionProgram {
 	t.Helper()
+	return startCaptionProgramInRegion(t, cluster, 0, name, arguments...)
+}
+
+func startCaptionProgramInRegion(t *testing.T, cluster *localcluster.Cluster, region int, name string, arguments ...string) *captionProgram {
+	t.Helper()
 	program := &captionProgram{t: t, directory: t.TempDir(), exit: make(chan error, 1)}
 	if !slices.Contains(arguments, "--recognizer") {
 		arguments = append(arguments, "--recognizer", "/usr/bin/python3 testdata/tone_recognizer.py "+program.directory)
 	}
-	link := issueLink(t, cluster, auth.Claims{Subject: name, Role: auth.Captioner, Region: cluster.Deployment.Regions[0].Name})
+	link := issueLink(t, cluster, auth.Claims{Subject: name, Role: auth.Captioner, Region: cluster.Deployment.Regions[region].Name})
 	var log bytes.Buffer
 	program.command = exec.CommandContext(t.Context(), getProgram(t), append([]string{"caption", link, "--name", name, "--log-level", "debug"}, arguments...)...)
 	program.command.Stderr, program.command.WaitDelay = &log, 5*time.Second
@@ -171,6 +176,8 @@ type captionListener struct {
 	agent *daemon.AttendeeAgent
 	mutex sync.Mutex
 	items []livetext.Item
+	// texts has every revision.
+	texts []string
 }
 
 func startCaptionListener(t *testing.T, cluster *localcluster.Cluster, region int) *captionListener {
@@ -191,6 +198,7 @@ func (*captionListener) SetReducedQuality(clock.Instant, bool)                  
 func (listener *captionListener) PlayText(item livetext.Item) {
 	listener.mutex.Lock()
 	defer listener.mutex.Unlock()
+	listener.texts = append(listener.texts, parseCaption(item).Text)
 	if index := slices.IndexFunc(listener.items, func(old livetext.Item) bool { return old.Key == item.Key }); index >= 0 {
 		listener.items[index] = item
 	} else if strings.HasPrefix(item.Key, board.CaptionKeyPrefix) {
@@ -221,6 +229,20 @@ func (listener *captionListener) listReceivedWords(language string) (words []str
 		}
 	}
 	return words
+}
+
+func (listener *captionListener) hasText(isMatch func(text string) bool) bool {
+	listener.mutex.Lock()
+	defer listener.mutex.Unlock()
+	return slices.ContainsFunc(listener.texts, isMatch)
+}
+
+func (listener *captionListener) hasEverReceived(word string) bool {
+	return listener.hasText(func(text string) bool { return slices.Contains(strings.Fields(text), word) })
+}
+
+func (listener *captionListener) hasLineWithPrefix(prefix string) bool {
+	return listener.hasText(func(text string) bool { return strings.HasPrefix(text+" ", prefix+" ") })
 }
 
 func (listener *captionListener) waitForWord(language, word string) {

@@ -14,6 +14,7 @@ import (
 	"example.com/meshrelay/internal/app/config"
 	"example.com/meshrelay/internal/app/console"
 	"example.com/meshrelay/internal/app/eventtext"
+	"example.com/meshrelay/internal/app/eventtext/board"
 	"example.com/meshrelay/internal/app/eventtext/textlog"
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/media"
@@ -32,7 +33,7 @@ type storedKind struct {
 	isDeleted bool
 }
 
-const storedQuestion = "Is this stored?"
+const storedQuestion, storedCaption, storedSourceName = "Is this stored?", "automatic words", "studio-1"
 
 func (kind storedKind) listFiles(files fs.FS) (paths []string) {
 	for _, pattern := range kind.patterns {
@@ -84,7 +85,8 @@ func listStoredKinds(t *testing.T, sealed ranges.Set, video []byte) []storedKind
 		newKind("control logs", control.GetFileName("q1"), false, hasEntry(control.EndMeeting), "control-????????????????"),
 		newKind("text", textlog.GetFilePath("q1"), true, func(data []byte) bool {
 			summary, _ := textlog.SummarizeFile(data, "lab")
-			return summary.Damage == nil && summary.MissingCount == 0 && bytes.Contains(data, []byte(storedQuestion))
+			return summary.Damage == nil && summary.MissingCount == 0 && bytes.Contains(data, []byte(storedQuestion)) &&
+				bytes.Contains(data, []byte(storedCaption)) && bytes.Contains(data, []byte(storedSourceName))
 		}, "text/*"),
 		{name: "reports", patterns: []string{"reports/*"}, isDeleted: true, hasData: func(files fs.FS) bool {
 			return slices.ContainsFunc(storedKind{patterns: []string{"reports/q1*.report"}}.listFiles(files), func(path string) bool {
@@ -144,12 +146,19 @@ func TestEveryKindOfStoredDataPassesThroughEveryOperation(t *testing.T) {
 		runCommand(t, "", executable, "recording", "restore", "--config", config.GetServerConfigPath(meeting.directory, server.Name), "--from", backupDirectory, "--keep-replays")
 	}
 	startServers(t, meeting, cluster)
-	runCommand(t, "", executable, "recording", "export", "--meeting", "q1", "--no-mp4", "--out", t.TempDir(), operatorLink)
+	checkExport := func(operation string) {
+		t.Helper()
+		directory := t.TempDir()
+		runCommand(t, "", executable, "recording", "export", "--meeting", "q1", "--no-mp4", "--out", directory, operatorLink)
+		expectText(t, "the captions after "+operation, runCommand(t, "", "cat", filepath.Join(directory, "captions.en.vtt")), "WEBVTT - automatic", storedCaption)
+	}
+	checkExport("a restore")
 
 	if !meeting.hasFileWithText("lab-1", "eve@example.com") {
 		t.Error("no file names eve@example.com before the erasure, expected the text log")
 	}
 	runCommand(t, "", executable, "erase", "eve@example.com", operatorLink)
+	checkExport("an erasure")
 	for index, server := range cluster.Servers {
 		waitForKinds("a restore and an erasure", kinds, getFiles(index))
 		if meeting.hasFileWithText(server.Name, "eve@example.com") {
@@ -165,6 +174,11 @@ func TestEveryKindOfStoredDataPassesThroughEveryOperation(t *testing.T) {
 			}
 		}
 		checkFilesAreClaimed(t, kinds, getFiles(index))
+		for _, text := range []string{storedCaption, storedSourceName} {
+			if meeting.hasFileWithText(cluster.Servers[index].Name, text) {
+				t.Errorf("a file of server %d has %q after the deletion, expected none", index, text)
+			}
+		}
 	}
 }
 
@@ -183,6 +197,13 @@ func storeEveryKind(t *testing.T, meeting *meeting, cluster *config.Cluster) []b
 	})
 	attendee := meeting.startAttendee(t, nil)
 	recordClips(t, meeting, cluster, producer, time.Second)
+	// The clips last 2.5 s from Go live, so this caption covers the turn.
+	caption := eventtext.CaptionRequest{Language: "en", Text: storedCaption, Source: "source", StartTime: time.Now().Add(-2400 * time.Millisecond), DurationMs: 10_000}
+	// The erasure of the captioner must leave no trace of them, and keep the speaker's words.
+	captioner := newConsoleClient(t, meeting, cluster, 1, "captioner", "eve@example.com")
+	report := board.SourceReport{ID: caption.Source, Name: storedSourceName, Languages: []string{"en"}}
+	testutil.CheckNoError(t, captioner.Call(t.Context(), http.MethodPost, "captions/sources", report, &board.SourceStatus{}))
+	testutil.CheckNoError(t, captioner.Call(t.Context(), http.MethodPost, "captions", caption, &eventtext.Receipt{}))
 	testutil.WaitUntil(t, "a report has the attendee", func() bool { return meeting.hasFileWithText("lab-1", "attendee-1") })
 	attendee.sendTermination(t)
 	_, err := submitText(t.Context(), producer, http.MethodPost, "console/audience", eventtext.SettingsRequest{AcceptsQuestions: true})

@@ -69,8 +69,26 @@ of 100,000 in `town-hall`, and servers do not affect each other's meshes; the wh
 | 562 | 3, each translated once a second | 551 / 1,545 ms | 100.0% | 99.26% | 10.01% |
 | 562 | 3, who share one translation a second | 129 / 1,538 ms | 100.0% | 99.14% | 10.00% |
 
-So three talkers miss the 300 ms. The tail is the end of their lines, which the benchmark makes simultaneous: 21 translations of 200 bytes. The next step would be a priority for the spoken language in the carousel,
-or sending each attendee only their language. Three hours in 8 languages are 32 MB of records and 48 MB of memory on each server; a producer's command rejudges them in 8 ms.
+So three talkers missed the 300 ms. The tail is the end of their lines, which the benchmark makes simultaneous: 21 translations of 200 bytes. The carousel now sends the spoken language first.
+These are single runs with 562 attendees and three talkers. The translation is the last of the 21, and only its revisions that arrived are timed.
+
+| Translations in the carousel | Spoken language, p50 / p99 | Translation, p50 / p99 |
+| --- | --- | --- |
+| In the order of their changes | 129 / 1,538 ms | 1,574 / 1,695 ms |
+| Yield for 1.4 s, and leave half of the burst | 81 / 626 ms | Not measured |
+| Yield for 2.5 s, and leave four fifths | 75 / 390 ms | 1,609 / 1,989 ms |
+| Yield for 3 s, and leave half | 74 / 334 ms | 2,004 / 2,500 ms |
+| **Always yield, leave half, and queue as a repetition after 2 s** | 73 / 137 ms | 1,488 / 2,027 ms |
+
+A deadline was the wrong guess. The load is about 3,900 B/s against 3,000, so the backlog stands, and at any deadline some of it precedes the spoken words. The repetitions' rate prevents starvation without one.
+Translations of simultaneous talkers still miss the 300 ms; only sending each attendee their own language would fix that.
+
+Three hours in 8 languages are 32 MB of records and 48 MB of memory on each server; a producer's command rejudges them in 8 ms.
+
+## Partitions
+
+`TestPartitionNeitherDoublesAutomaticCaptionsNorSpreadsOffAirWords` first cuts only the text between two regions, so that both instances caption the same words, then the media within an utterance, and then mutes
+one speaker and removes another from the other side. It found no bug. Without the rule of rivals the export doubles eight words, and without `JudgeCaptions` it has the four off-air ones.
 
 ## Interfaces
 

@@ -74,11 +74,22 @@ func (carousel *Carousel) TakeText(now clock.Instant) (text []byte) {
 
 // startTransmission fills pending, and reports whether an item is due within the rates.
 func (carousel *Carousel) startTransmission(now clock.Instant) bool {
-	entry, limiter, bytesPerSecond := carousel.findOldestEntry(true, now), &carousel.changeLimiter, changeBytesPerSecond
-	if entry == nil || !limiter.HasTokens(now, burstDuration) {
-		entry, limiter, bytesPerSecond = carousel.findOldestEntry(false, now.Add(-repeatInterval)), &carousel.repeatLimiter, repeatBytesPerSecond
+	var entry *carouselEntry
+	limiter, bytesPerSecond := &carousel.changeLimiter, changeBytesPerSecond
+	if limiter.HasTokens(now, burstDuration) {
+		entry = carousel.findOldestEntry(func(next *carouselEntry) bool { return next.isChanged && !next.IsDeferrable })
 	}
-	if entry == nil || !limiter.HasTokens(now, burstDuration) {
+	// Deferrable changes leave half of the burst to the others. One that waits for repeatInterval also queues as a repetition, so none starves.
+	if entry == nil && limiter.HasTokens(now, burstDuration/2) {
+		entry = carousel.findOldestEntry(func(next *carouselEntry) bool { return next.isChanged })
+	}
+	if entry == nil && carousel.repeatLimiter.HasTokens(now, burstDuration) {
+		limiter, bytesPerSecond = &carousel.repeatLimiter, repeatBytesPerSecond
+		entry = carousel.findOldestEntry(func(next *carouselEntry) bool {
+			return (!next.isChanged || next.IsDeferrable) && now.Sub(next.queueTime) >= repeatInterval
+		})
+	}
+	if entry == nil {
 		return false
 	}
 	entry.isChanged, entry.queueTime = false, now
@@ -88,11 +99,11 @@ func (carousel *Carousel) startTransmission(now clock.Instant) bool {
 	return true
 }
 
-// findOldestEntry returns the entry with isChanged whose queueTime is the earliest and at most latest, or nil.
-func (carousel *Carousel) findOldestEntry(isChanged bool, latest clock.Instant) (oldest *carouselEntry) {
+// findOldestEntry returns the entry with the earliest queueTime for which isCandidate is true, or nil.
+func (carousel *Carousel) findOldestEntry(isCandidate func(entry *carouselEntry) bool) (oldest *carouselEntry) {
 	for index := range carousel.entries {
 		entry := &carousel.entries[index]
-		if entry.isChanged == isChanged && entry.queueTime <= latest && (oldest == nil || entry.queueTime < oldest.queueTime) {
+		if isCandidate(entry) && (oldest == nil || entry.queueTime < oldest.queueTime) {
 			oldest = entry
 		}
 	}

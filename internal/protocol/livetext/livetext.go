@@ -30,6 +30,8 @@ type Item struct {
 	// Time is on the local clock. For a Carousel it is the capture time of the media that the item belongs to, or 0 for none.
 	// For a Player it is the time at which that media plays.
 	Time clock.Instant
+	// IsDeferrable makes a Carousel send the changes of other items first. A Player does not get it.
+	IsDeferrable bool
 }
 
 // Player is a media.Player that also shows text.

@@ -111,3 +111,27 @@ func FuzzAddText(f *testing.F) {
 		}
 	})
 }
+
+func TestDeferrableItemsYieldToOthersAndAreNotStarved(t *testing.T) {
+	const translationCount, stepInterval = 21, 200 * time.Millisecond
+	// 100 bytes at each step leave most of the rate, and 800 bytes leave none.
+	for _, spokenBytes := range []int{100, 800} {
+		source, target, items := newSender(), newReceiver(), make([]Item, translationCount+1)
+		for index := range translationCount {
+			items[index] = Item{Key: fmt.Sprint(index), Value: strings.Repeat("x", 200), IsDeferrable: true}
+		}
+		for step := range 40 {
+			spoken := Item{Key: "spoken", Value: fmt.Sprintf("%*d", spokenBytes, step)}
+			items[translationCount] = spoken
+			source.SetItems(source.now, items)
+			source.runFor(t, stepInterval/2, target)
+			if spokenBytes == 100 && target.items[spoken.Key].Value != spoken.Value {
+				t.Errorf("revision %d has not arrived after %v, expected it before the deferrable items", step, stepInterval/2)
+			}
+			source.runFor(t, stepInterval/2, target)
+		}
+		if len(target.items) != len(items) {
+			t.Errorf("%d items have arrived beside changes of %d bytes, expected %d", len(target.items), spokenBytes, len(items))
+		}
+	}
+}

@@ -50,7 +50,7 @@ func runWithGrowingCaptions(tb testing.TB, source *scenario.Scenario, talkerCoun
 				}
 			}
 			value := fmt.Sprintf("%0*d", syntaxBytes+lineBytes*step/revisionsPerLine, revision)
-			items[2*index+lineIndex%2] = livetext.Item{Key: fmt.Sprintf("caption/%02d%08d", index, lineIndex), Value: value}
+			items[2*index+lineIndex%2] = livetext.Item{Key: fmt.Sprintf("caption/%02d%08d", index, lineIndex), Value: value, IsDeferrable: index%languageCount != 0}
 		}
 		published := slices.Clone(items)
 		options.Faults = append(options.Faults, simulator.Fault{At: source.Warmup + time.Duration(revision)*revisionInterval, Apply: func(simulation *simulator.Simulation) {

@@ -24,8 +24,9 @@ const (
 // SourceReport is the periodic report of a source of automatic captions.
 type SourceReport struct {
 	// ID is the Source of its captions, and new at each start. Of two sources with equally many problems, the lower ID is active.
-	ID        string   `json:"id"`
-	Name      string   `json:"name"`
+	ID   string `json:"id"`
+	Name string `json:"name"`
+	// Languages begins with the spoken one.
 	Languages []string `json:"languages"`
 	Problems  []string `json:"problems,omitempty"`
 	// HasStopped is true in the last report of an orderly stop.
@@ -96,6 +97,12 @@ func (board *Board) applySourceReport(added *sourceRecord) {
 		return
 	}
 	board.sources[added.ID] = added
+}
+
+// isTranslation reports whether caption is automatic, and not in the spoken language of its source. A removal has no source.
+func (board *Board) isTranslation(caption *Caption) bool {
+	source := board.sources[caption.Source]
+	return source != nil && slices.Index(source.Languages, caption.Language) > 0
 }
 
 // ListSources returns the sources that run at now, or have failed recently and were not started again, ordered by ID.

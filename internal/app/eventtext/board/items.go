@@ -42,6 +42,7 @@ func (board *Board) ListCaptionItems(wallTime time.Time, now clock.Instant) (ite
 		digest := sha256.Sum256([]byte(caption.Language + " " + caption.ID))
 		item := newItem(fmt.Sprintf("%s%x", CaptionKeyPrefix, digest[:5]), captionItem{caption.Language, caption.Text, caption.getExpiryTime() - caption.StartTime, caption.SpeakerID})
 		item.Time = now.Add(time.UnixMilli(caption.StartTime).Sub(wallTime))
+		item.IsDeferrable = board.isTranslation(caption)
 		items = append(items, item)
 	}
 	return items

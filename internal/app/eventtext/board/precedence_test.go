@@ -111,3 +111,24 @@ func TestActiveSourceOfEachLanguageIsTheFirstThatRunsWithTheFewestProblems(t *te
 	_, err := state.PrepareSourceReport(&SourceReport{ID: "d", Name: "four"}, 7000)
 	testutil.CheckError(t, err, "0 languages")
 }
+
+func TestOnlyAnAutomaticTranslationIsDeferrable(t *testing.T) {
+	for _, test := range []struct {
+		caption    Caption
+		isExpected bool
+	}{
+		{Caption{Language: "en", Source: "a", Text: "spoken"}, false},
+		{Caption{Language: "de", Source: "a", Text: "translated"}, true},
+		{Caption{Language: "de", Source: "a"}, false},
+		{Caption{Language: "de", Text: "typed"}, false},
+	} {
+		state := New()
+		test.caption.ID, test.caption.StartTime, test.caption.DurationMs = "1", 1000, 3000
+		state.ApplyRecord(encodeRecord(sourceKind, sourceRecord{SourceReport: SourceReport{ID: "a", Languages: []string{"en", "de"}}}))
+		state.ApplyRecord(encodeRecord(captionKind, test.caption))
+		items := state.ListCaptionItems(time.UnixMilli(2000), 0)
+		if last := items[len(items)-1]; !strings.HasPrefix(last.Key, CaptionKeyPrefix) || last.IsDeferrable != test.isExpected {
+			t.Errorf("the last item of %+v is %+v, expected a caption with IsDeferrable=%t", test.caption, last, test.isExpected)
+		}
+	}
+}

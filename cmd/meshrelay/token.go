@@ -25,13 +25,13 @@ type tokenCommand struct {
 	Subject   string         `xor:"people" required:"" placeholder:"EMAIL" help:"Print one link, for this email address or other unique ID."`
 	CSV       string         `name:"csv" xor:"people,name" required:"" type:"existingfile" placeholder:"FILE" help:"Write a CSV with one link per person in FILE: a list of addresses, or the columns email and optionally name, role and region."`
 	Name      string         `xor:"name" help:"Name to display for --subject."`
-	Role      string         `default:"attendee" help:"attendee, speaker, producer, captioner, operator or relay. With --csv, the role of rows that have none."`
+	Role      string         `default:"attendee" help:"attendee, speaker, producer, moderator, captioner, operator or relay. With --csv, the role of rows that have none."`
 	Region    string         `help:"Region to join instead of the nearest. With --csv, the region of rows that have none."`
 	ValidFor  *time.Duration `placeholder:"DURATION" help:"Time until the links expire. By default they are valid until the meeting ends, an operator's for 12 hours, and a relay's until revoked."`
 	Meeting   string         `help:"Name of the meeting. The default is the installation's first, which deployment.yaml names."`
 	Out       string         `type:"path" placeholder:"FILE" help:"Write to this new file, readable only by you, instead of standard output."`
 
-	AllowRoles      []auth.Role       `group:"With --csv" placeholder:"ROLE" help:"Let the role column issue producer, captioner, operator or relay links."`
+	AllowRoles      []auth.Role       `group:"With --csv" placeholder:"ROLE" help:"Let the role column issue producer, moderator, captioner, operator or relay links."`
 	Column          map[string]string `group:"With --csv" mapsep:"none" placeholder:"FIELD=HEADING" help:"Read email, name, first-name, last-name, role or region from this column."`
 	IgnoreColumn    []string          `group:"With --csv" sep:"none" placeholder:"HEADING" help:"Do not read this column."`
 	MapRegion       map[string]string `group:"With --csv" mapsep:"none" placeholder:"VALUE=REGION" help:"Read this value of the region column as a region of the deployment."`

@@ -29,6 +29,8 @@ type RoleGrants struct {
 	Speaker  []Grant `yaml:"speaker,flow"`
 	Producer []Grant `yaml:"producer,flow"`
 	Operator []Grant `yaml:"operator,flow"`
+	// Moderator is omitted while it is empty, since earlier releases refuse the key.
+	Moderator []Grant `yaml:"moderator,flow,omitempty"`
 }
 
 // GrantKind is what a Grant compares.
@@ -91,7 +93,7 @@ func (signIn *SignIn) validate() error {
 		return newKeyError("sign_in.subject_claim", "is empty, expected a claim such as email or sub")
 	case signIn.TokenLifetime < time.Minute:
 		return newKeyError("sign_in.token_lifetime", "is %v, expected at least 1m", signIn.TokenLifetime)
-	case cmp.Or(len(roles.Attendee), len(roles.Speaker), len(roles.Producer), len(roles.Operator)) == 0:
+	case cmp.Or(len(roles.Attendee), len(roles.Speaker), len(roles.Producer), len(roles.Operator), len(roles.Moderator)) == 0:
 		return newKeyError("sign_in.roles", "admits nobody, expected a rule such as \"attendee: [domain:example.com]\"")
 	}
 	return nil

@@ -26,7 +26,7 @@ type Admission struct {
 }
 
 func (console *Console) admitAgent(writer http.ResponseWriter, request *http.Request) error {
-	claims, err := httpapi.Authenticate(request, console.Deployment.GetTokenKeys(), auth.Attendee, auth.Relay, auth.Speaker, auth.Producer, auth.Captioner, auth.Operator)
+	claims, err := httpapi.Authenticate(request, console.Deployment.GetTokenKeys(), auth.Attendee, auth.Relay, auth.Speaker, auth.Producer, auth.Captioner, auth.Moderator, auth.Operator)
 	if err == nil && claims.Role == auth.Relay {
 		err = httpapi.CheckRevocation(claims, console.getMeetingControl())
 	}

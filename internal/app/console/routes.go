@@ -16,7 +16,7 @@ import (
 const (
 	// PagePath is the URL path of the console.
 	PagePath = "/console"
-	// APIPathPrefix starts every endpoint that takes a producer's or an operator's token.
+	// APIPathPrefix starts every endpoint that takes a producer's, a moderator's or an operator's token.
 	APIPathPrefix = "/api/console/"
 	// controlInterval is how often an open console looks for a change of the meeting's state.
 	controlInterval = 200 * time.Millisecond
@@ -35,12 +35,14 @@ func (console *Console) Mount(mux *http.ServeMux) {
 	mux.Handle("GET /report", web.ServePage("report.html", serverURLs))
 	mux.Handle("OPTIONS "+APIPathPrefix, httpapi.NoContentHandler)
 	readers := []auth.Role{auth.Producer, auth.Operator}
+	team := []auth.Role{auth.Producer, auth.Moderator, auth.Operator}
 	for _, route := range []struct {
 		method, path string
 		roles        []auth.Role
 		handle       endpoint
 	}{
-		{http.MethodGet, "session", readers, console.serveSession},
+		{http.MethodGet, "session", team, console.serveSession},
+		{http.MethodGet, "phase/events", team, console.streamState(controlInterval, console.getPhaseState)},
 		{http.MethodGet, "control/events", readers, console.streamState(controlInterval, console.getControlState)},
 		{http.MethodGet, "statistics/events", readers, console.streamState(liveInterval, func() (any, error) { return console.getLiveState() })},
 		{http.MethodGet, "statistics", readers, console.serveStatistics},
@@ -103,7 +105,7 @@ func (console *Console) getMeetingControl() *control.Snapshot {
 	return console.Server.GetIngestStatus().Control
 }
 
-// checkAccess refuses an expired or revoked token, and a producer of another meeting.
+// checkAccess refuses an expired or revoked token, and a producer or moderator of another meeting.
 func (console *Console) checkAccess(claims auth.Claims) error {
 	switch {
 	case !time.Now().Before(claims.Expiry):

@@ -5,14 +5,13 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
-	"math"
-	"strings"
 	"time"
 
 	"example.com/meshrelay/internal/app/eventtext/board"
 	"example.com/meshrelay/internal/app/eventtext/textlog"
 	"example.com/meshrelay/internal/app/httpapi"
 	"example.com/meshrelay/internal/base/clock/timeutil"
+	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/protocol/control"
 )
 
@@ -31,12 +30,12 @@ type PollReceipt struct {
 // Overview is the response to GET /api/console/audience.
 type Overview struct {
 	AcceptsQuestions bool `json:"accepts_questions"`
-	// QuestionCounts counts all questions by state. Questions has the oldest that match the parameters state and query.
-	QuestionCounts map[board.QuestionState]int `json:"question_counts"`
-	Questions      []board.QuestionStatus      `json:"questions"`
-	Polls          []board.PollStatus          `json:"polls"`
-	Guests         []Guest                     `json:"guests"`
-	CaptionSources []board.SourceStatus        `json:"caption_sources,omitempty"`
+	// QuestionPage is selected by the parameters state, query, sort and cursor.
+	board.QuestionPage
+	Polls []board.PollStatus `json:"polls"`
+	// A moderator gets no Guests, no CaptionSources, and no question's Subject.
+	Guests         []Guest              `json:"guests"`
+	CaptionSources []board.SourceStatus `json:"caption_sources,omitempty"`
 }
 
 // SettingsRequest is the body of POST /api/console/audience.
@@ -65,19 +64,27 @@ func (service *Service) getOverview(current call) (any, error) {
 		return nil, err
 	}
 	parameters := current.request.URL.Query()
-	selectedState, query := board.QuestionState(parameters.Get("state")), strings.ToLower(parameters.Get("query"))
-	overview := Overview{QuestionCounts: map[board.QuestionState]int{}}
-	err := service.useBoard(func(state *board.Board) error {
-		overview.AcceptsQuestions, overview.Polls, overview.Guests = state.AcceptsQuestions(), state.ListPolls(), listGuests(state)
-		overview.CaptionSources = state.ListSources(time.Now().UnixMilli())
-		overview.Questions = state.ListQuestions(maxListedCount, func(question board.QuestionStatus) bool {
-			overview.QuestionCounts[question.State]++
-			return (selectedState == "" || question.State == selectedState) &&
-				(query == "" || strings.Contains(strings.ToLower(question.Text+"\n"+question.Name), query))
-		})
-		return nil
-	})
-	return overview, err
+	search := board.QuestionSearch{
+		State: board.QuestionState(parameters.Get("state")), Query: parameters.Get("query"), Order: board.QuestionOrder(parameters.Get("sort")),
+		Cursor: parameters.Get("cursor"), MaxCount: maxListedCount,
+	}
+	overview, isProducer := Overview{Guests: []Guest{}}, current.claims.Role == auth.Producer
+	if err := service.useBoard(func(state *board.Board) (err error) {
+		overview.AcceptsQuestions, overview.Polls = state.AcceptsQuestions(), state.ListPolls()
+		if isProducer {
+			overview.Guests, overview.CaptionSources = listGuests(state), state.ListSources(time.Now().UnixMilli())
+		}
+		overview.QuestionPage, err = state.SearchQuestions(search)
+		return err
+	}); err != nil {
+		return nil, convertToProblem(err)
+	}
+	if !isProducer {
+		for index := range overview.Questions {
+			overview.Questions[index].Subject = ""
+		}
+	}
+	return overview, nil
 }
 
 func (service *Service) postSettings(current call) (any, error) {
@@ -157,7 +164,7 @@ func (service *Service) dismissRemovedQuestions(state *board.Board, snapshot *co
 	if snapshot.GetRevokedCount() == 0 {
 		return
 	}
-	for _, question := range state.ListQuestions(math.MaxInt, func(question board.QuestionStatus) bool {
+	for _, question := range state.ListQuestions(func(question board.QuestionStatus) bool {
 		return question.Subject != "" && question.State != board.Dismissed && snapshot.IsRevoked(question.Subject)
 	}) {
 		record, _ := state.PrepareDecision(question.ID, board.Dismissed, nil, time.Now().UnixMilli()) // A known question can always be dismissed.

@@ -108,11 +108,15 @@ func (service *Service) Mount(mux *http.ServeMux) {
 		})
 	}
 	for pattern, handle := range map[string]endpoint{
-		"GET /api/console/audience":      service.getOverview,
-		"POST /api/console/audience":     service.postSettings,
-		"PATCH /api/console/questions":   service.patchQuestion,
-		"POST /api/console/polls":        service.postPoll,
-		"PATCH /api/console/polls":       service.patchPoll,
+		"GET /api/console/audience":    service.getOverview,
+		"POST /api/console/audience":   service.postSettings,
+		"PATCH /api/console/questions": service.patchQuestion,
+		"POST /api/console/polls":      service.postPoll,
+		"PATCH /api/console/polls":     service.patchPoll,
+	} {
+		mux.Handle(pattern, service.newHandler(handle, auth.Producer, auth.Moderator))
+	}
+	for pattern, handle := range map[string]endpoint{
 		"POST /api/console/invitations":  service.postInvitation,
 		"PATCH /api/console/invitations": service.endInvitation,
 	} {

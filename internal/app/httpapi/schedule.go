@@ -91,9 +91,9 @@ func GetRemainingMs(expiry, now time.Time) *int64 {
 	return new(expiry.Sub(now).Milliseconds())
 }
 
-// isProducerExpired reports whether claims are a producer's without an expiry, whose meeting has long ended.
+// isProducerExpired reports whether claims are a producer's or a moderator's without an expiry, whose meeting has long ended.
 func isProducerExpired(claims auth.Claims, snapshot *control.Snapshot) bool {
-	if claims.Role != auth.Producer || claims.HasExpiry() || !claims.ExpiryAfterEnd.IsZero() {
+	if claims.Role != auth.Producer && claims.Role != auth.Moderator || claims.HasExpiry() || !claims.ExpiryAfterEnd.IsZero() {
 		return false
 	}
 	meeting, _ := snapshot.Schedule.FindMeeting(claims.Meeting)

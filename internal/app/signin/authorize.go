@@ -15,7 +15,9 @@ import (
 
 func (handler *Handler) getGrants(role auth.Role) []config.Grant {
 	roles := &handler.config.SignIn.Roles
-	return map[auth.Role][]config.Grant{auth.Attendee: roles.Attendee, auth.Speaker: roles.Speaker, auth.Producer: roles.Producer, auth.Operator: roles.Operator}[role]
+	return map[auth.Role][]config.Grant{
+		auth.Attendee: roles.Attendee, auth.Speaker: roles.Speaker, auth.Producer: roles.Producer, auth.Operator: roles.Operator, auth.Moderator: roles.Moderator,
+	}[role]
 }
 
 // getSubject returns "" if the subject claim is missing or is an email address that is not verified.

@@ -40,6 +40,7 @@ sign_in:
     attendee: [domain:example.com, domain:Inc.example]
     speaker: [group:panel]
     producer: [group:events]
+    moderator: [group:comms]
     operator: [subject:Ops@example.com, subject:kim@example.com]
 `
 
@@ -164,6 +165,7 @@ func TestSignInIssuesTokenForEveryRole(t *testing.T) {
 		{providerUser{idToken: claimMap{"email": "Ann@Example.com", "email_verified": true, "name": strings.Repeat("€", 100)}}, auth.Claims{Subject: "ann@example.com", Name: strings.Repeat("€", 66), Role: auth.Attendee}},
 		{providerUser{idToken: buildGroupClaims("zoe@example.com", []any{claimMap{}, "panel"})}, auth.Claims{Subject: "zoe@example.com", Name: "Zoë Li", Role: auth.Speaker, Speaker: 7}},
 		{providerUser{userInfo: buildGroupClaims("zoe@example.com", "events")}, auth.Claims{Subject: "zoe@example.com", Name: "Zoë Li", Role: auth.Producer}},
+		{providerUser{userInfo: buildGroupClaims("zoe@example.com", "comms")}, auth.Claims{Subject: "zoe@example.com", Name: "Zoë Li", Role: auth.Moderator}},
 		{providerUser{idToken: claimMap{"email": "ops@example.com", "email_verified": true}}, auth.Claims{Subject: "ops@example.com", Role: auth.Operator}},
 	} {
 		browser := setup.newBrowser()
@@ -195,6 +197,7 @@ func TestSignInRefusesInvalidIdentity(t *testing.T) {
 		expected string
 	}{
 		"other group":       {auth.Producer, providerUser{idToken: buildGroupClaims("zoe@example.com", []string{"panel", "events-2"})}, "403 Forbidden Sign-in failed: zoe@example.com does not have the role producer"},
+		"moderator's group": {auth.Producer, providerUser{idToken: buildGroupClaims("zoe@example.com", "comms")}, "403"},
 		"other subject":     {auth.Operator, withClaim("name", "ops@example.com"), "403"},
 		"other domain":      {auth.Attendee, withClaim("email", "ann@notexample.com"), "403"},
 		"similar domain":    {auth.Attendee, withClaim("email", "ann@\u0130nc.example"), "403"},

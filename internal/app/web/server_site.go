@@ -115,7 +115,7 @@ func (site *serverSite) authenticateRequest(request *http.Request, roles ...auth
 }
 
 func (site *serverSite) serveMeeting(writer http.ResponseWriter, request *http.Request) error {
-	claims, err := site.authenticateRequest(request, auth.Attendee, auth.Speaker, auth.Producer, auth.Captioner, auth.Operator, auth.Relay)
+	claims, err := site.authenticateRequest(request, auth.Attendee, auth.Speaker, auth.Producer, auth.Captioner, auth.Moderator, auth.Operator, auth.Relay)
 	if err != nil {
 		return err
 	}

@@ -15,7 +15,7 @@ const (
 	Attendee Role = iota + 1
 	// Speaker publishes media under Claims.Speaker.
 	Speaker
-	// Producer moderates the meeting and reads its reports.
+	// Producer directs the meeting and reads its reports.
 	Producer
 	// Operator administers servers and recordings.
 	Operator
@@ -23,11 +23,13 @@ const (
 	Relay
 	// Captioner watches the meeting and posts its captions.
 	Captioner
+	// Moderator handles the questions and polls of one meeting, and receives no media.
+	Moderator
 	// LastRole has the highest value.
-	LastRole = Captioner
+	LastRole = Moderator
 )
 
-var roleNames = []string{"attendee", "speaker", "producer", "operator", "relay", "captioner"}
+var roleNames = []string{"attendee", "speaker", "producer", "operator", "relay", "captioner", "moderator"}
 
 func (role Role) isValid() bool { return role >= Attendee && role <= LastRole }
 

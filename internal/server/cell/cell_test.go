@@ -100,6 +100,7 @@ func TestCellRefusesAnInvalidTokenWithTheCause(t *testing.T) {
 	for expected, claims := range map[string]auth.Claims{
 		`meeting "other"`: {Subject: "user", Role: auth.Attendee, Meeting: "other"},
 		"operator role":   {Subject: "user", Role: auth.Operator},
+		"moderator role":  {Subject: "user", Role: auth.Moderator},
 		"expired":         {Subject: "user", Role: auth.Attendee, Expiry: time.Unix(1, 0)},
 	} {
 		client := meeting.StartClient()

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -52,7 +51,7 @@ func (state *fixture) addPoll(text string, options ...string) ID {
 }
 
 func listAllQuestions(state *Board) []QuestionStatus {
-	return state.ListQuestions(math.MaxInt, func(QuestionStatus) bool { return true })
+	return state.ListQuestions(func(QuestionStatus) bool { return true })
 }
 
 func TestAnyOrderAndDuplicatesCountEachPersonOnce(t *testing.T) {

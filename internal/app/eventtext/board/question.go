@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 )
 
 const (
@@ -40,6 +41,8 @@ type Question struct {
 type questionRecord struct {
 	Question
 	voteKey
+	// searchText is Text and Name in lower case.
+	searchText string
 }
 
 // QuestionStatus is a question and what has happened to it.
@@ -59,6 +62,7 @@ type settingsRecord struct {
 func (board *Board) applyQuestion(added *questionRecord) {
 	board.addVoteKey(added.ID, added.voteKey)
 	if old := board.questions[added.ID]; old == nil || added.Text == "" || old.Text != "" && added.Time < old.Time {
+		added.searchText = strings.ToLower(added.Text + "\n" + added.Name)
 		board.questions[added.ID] = added
 	}
 }
@@ -98,7 +102,7 @@ func (board *Board) PrepareQuestion(question *Question, nonce string) (record []
 	case len(board.questions) >= MaxQuestionCount:
 		return nil, fmt.Errorf("%w: the meeting has %d questions, which is the limit", ErrConflict, MaxQuestionCount)
 	}
-	return encodeRecord(questionKind, questionRecord{*question, board.getOrDrawVoteKey(question.ID)}), nil
+	return encodeRecord(questionKind, questionRecord{Question: *question, voteKey: board.getOrDrawVoteKey(question.ID)}), nil
 }
 
 // IsQuestionErased is false for a question whose record has not arrived.
@@ -124,21 +128,14 @@ func compareQuestionTimes(left, right QuestionStatus) int {
 	return cmp.Or(cmp.Compare(left.Time, right.Time), slices.Compare(left.ID[:], right.ID[:]))
 }
 
-// ListQuestions returns the oldest maxCount questions for which isSelected is true, in order. It calls isSelected once for each question.
-func (board *Board) ListQuestions(maxCount int, isSelected func(question QuestionStatus) bool) []QuestionStatus {
-	questions := []QuestionStatus{}
-	keepOldest := func() {
-		slices.SortFunc(questions, compareQuestionTimes)
-		questions = questions[:min(len(questions), maxCount)]
-	}
+// ListQuestions returns the questions for which isSelected is true, the oldest first.
+func (board *Board) ListQuestions(isSelected func(question QuestionStatus) bool) (questions []QuestionStatus) {
 	for id := range board.questions {
 		if question, err := board.FindQuestion(id); err == nil && isSelected(question) {
-			if questions = append(questions, question); len(questions)/2 > maxCount {
-				keepOldest()
-			}
+			questions = append(questions, question)
 		}
 	}
-	keepOldest()
+	slices.SortFunc(questions, compareQuestionTimes)
 	return questions
 }
 

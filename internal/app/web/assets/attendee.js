@@ -189,6 +189,7 @@ async function startPage() {
   getElement("console-link", HTMLAnchorElement).href = `/console#${new URLSearchParams({ token })}`;
   setVisible("console-link", meeting.role === "producer" || meeting.role === "operator");
   if (meeting.role === "operator") return showOperatorInstructions();
+  if (meeting.role === "moderator") return location.replace(`/console#${linkParameters}`);
   // A speaker may still have a recording to deliver after the end.
   if (meeting.role === "speaker") return location.replace(`/speaker#${linkParameters}`);
   // A producer needs this page's link to the console, which links to the replay.

@@ -1,4 +1,4 @@
-// The producer's console.
+// The console of a producer, an operator or a moderator.
 
 import { guardButtons } from "./click_guard.js";
 import { followStreams, getPageURL, showError, startPage } from "./console_api.js";
@@ -6,23 +6,25 @@ import { ControlPanel, listAdmittedSpeakers } from "./console_control.js";
 import { bindCueForm, renderCueForm } from "./console_cues.js";
 import { MeetingsPanel } from "./console_meetings.js";
 import { ModerationPanel } from "./console_moderation.js";
+import { runModeratorConsole } from "./console_moderator.js";
 import { MonitorPanel } from "./console_monitor.js";
 import { ReplayPanel } from "./console_replay.js";
 import { StatisticsPanel } from "./console_statistics.js";
 import { getElement, ignoreRepeatedClicks, setPill, setText, setVisible } from "./dom.js";
 
-ignoreRepeatedClicks();
+ignoreRepeatedClicks((button) => button.matches("#question-pages button"));
 // The other commands that name a target ask for confirmation.
 guardButtons("#speakers button, #moderation li button, #sites button.is-small", (label) => showError(`Nothing was sent, since the button moved or changed before your click. It is now “${label}”.`));
 await startPage(async (session) => {
   document.title = `${session.title} – console`;
   setText("title", `${session.title} · Console`);
+  if (session.role === "moderator") return runModeratorConsole(session);
   const content = getElement("content", HTMLElement);
   const control = new ControlPanel(session);
   const statistics = new StatisticsPanel(control);
   const monitor = new MonitorPanel();
   const replay = new ReplayPanel(session);
-  const moderation = new ModerationPanel(session.meeting);
+  const moderation = new ModerationPanel(session);
   bindCueForm();
   const showConnected = () => {
     content.hidden = false;

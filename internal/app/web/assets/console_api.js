@@ -31,7 +31,7 @@ const unknownOutcomeText = "A command may still take effect, so watch the list o
  * @property {string} meeting
  * @property {string} title
  * @property {string} subject
- * @property {"producer" | "operator"} role
+ * @property {"producer" | "moderator" | "operator"} role
  * @property {number} cap_share
  * @property {string[]} server_urls
  * @property {string[]} region_names
@@ -188,7 +188,7 @@ export function showError(text, errorID = "action-error") {
  */
 export async function startPage(runPage) {
   try {
-    if (!token) throw new Error("open this page with a producer's or an operator's link, or sign in at /sign-in?role=producer");
+    if (!token) throw new Error("open this page with a producer's, a moderator's or an operator's link, or sign in at /sign-in?role=producer");
     const session = await retry(openSession, (error) => setText("failure", `${formatError(error)} Trying again.`));
     setText("failure", "");
     serverURLs = session.server_urls;

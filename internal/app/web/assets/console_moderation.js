@@ -1,9 +1,10 @@
 // The console's panels for questions, invited attendees and polls.
 
-import { retry } from "./api.js";
+import { formatError, isPermanentError, retry } from "./api.js";
 import { callServer, pollServer, runCommand } from "./console_api.js";
 import { renderCaptionSources } from "./console_captions.js";
 import { askConfirmation } from "./console_control.js";
+import { QuestionSearch, questionStateNames } from "./console_question_search.js";
 import { createElement, getElement, setText, setVisible } from "./dom.js";
 import { Outbox } from "./outbox.js";
 import { createUserText, formatVoteCount, renderPollResults } from "./poll_results.js";
@@ -12,9 +13,6 @@ import { createRandomID } from "./submitter.js";
 import { setContent, syncChildren } from "./widgets.js";
 
 const pollIntervalMs = 1000;
-// The Go constant eventtext.maxListedCount.
-const maxListedCount = 100;
-const questionStateNames = { pending: "To review", published: "Published", answered: "Answered", dismissed: "Dismissed" };
 const guestStateNames = { invited: "Invited, no reply yet", declined: "Declined", accepted: "Accepted, but not connected as a speaker" };
 const pollStateNames = { draft: "Draft", open: "Open", closed: "Closed", shared: "Results shown", hidden: "Hidden" };
 /** @type {Record<string, Record<string, string>>} For each state, the labels of the commands by the state that they set. */
@@ -40,6 +38,9 @@ const pollCommands = {
  * @property {import("./console_captions.js").CaptionSource[]} [caption_sources]
  * @property {Record<string, number>} question_counts
  * @property {Question[]} questions
+ * @property {number} match_count
+ * @property {number} offset
+ * @property {string} [next_cursor]
  * @property {{id: string, text: string, options: string[], counts: number[], state: keyof typeof pollStateNames, pending_servers?: string[]}[]} polls
  * @property {{id: string, question_id: string, question: Question, speaker: number, state: keyof typeof guestStateNames}[]} guests
  * @typedef {{label: string, method: string, path: string, body: object, confirmation?: Parameters<typeof askConfirmation>[0]}} Command
@@ -109,17 +110,16 @@ function bindPollForm(meeting, handleSaved) {
 export class ModerationPanel {
   /** @type {import("./console_control.js").Speaker[]} */
   speakers = [];
-  #stateSelect = getElement("question-state", HTMLSelectElement);
-  #queryInput = getElement("question-query", HTMLInputElement);
+  #search;
+  #isProducer;
   #isActive = false;
   #requestCount = 0;
   #isLoading = false;
 
-  /** @param {string} meeting */
-  constructor(meeting) {
-    this.#stateSelect.append(...Object.keys(questionStateNames).map((state) => new Option("", state)));
-    this.#stateSelect.addEventListener("change", () => this.#loadOverview());
-    this.#queryInput.addEventListener("input", () => this.#loadOverview());
+  /** @param {import("./console_api.js").Session} session */
+  constructor({ meeting, role }) {
+    this.#isProducer = role === "producer";
+    this.#search = new QuestionSearch(meeting, () => this.#loadOverview());
     setInterval(() => this.#isLoading || this.#loadOverview(), pollIntervalMs);
     bindPollForm(meeting, () => this.#loadOverview());
   }
@@ -129,7 +129,7 @@ export class ModerationPanel {
     if (isActive === this.#isActive) return;
     this.#isActive = isActive;
     // The empty panels take their space at once, so that nothing below them moves later.
-    this.#renderOverview({ accepts_questions: false, question_counts: {}, questions: [], polls: [], guests: [] });
+    this.#renderOverview({ accepts_questions: false, question_counts: {}, questions: [], match_count: 0, offset: 0, polls: [], guests: [] });
     setVisible("moderation", isActive);
     this.#loadOverview();
   }
@@ -145,31 +145,33 @@ export class ModerationPanel {
     if (!this.#isActive) return;
     const requestNumber = ++this.#requestCount;
     this.#isLoading = true;
-    const parameters = new URLSearchParams({ state: this.#stateSelect.value, query: this.#queryInput.value.trim() });
-    const overview = await pollServer(`audience?${parameters}`).catch(() => undefined); // The console's streams report a failed server.
+    const result = await pollServer(`audience?${this.#search.getParameters()}`).catch((error) => error);
     if (requestNumber !== this.#requestCount) return;
     this.#isLoading = false;
-    if (overview) this.#renderOverview(overview);
+    // The console's streams report a failed server and a refused link.
+    if (!(result instanceof Error)) this.#renderOverview(result);
+    else if (isPermanentError(result) && result.status === 400) setText("questions-note", formatError(result));
   }
 
   /** @param {Overview} overview */
-  #renderOverview({ accepts_questions: acceptsQuestions, question_counts: counts, questions, polls, guests, caption_sources: captionSources = [] }) {
-    renderCaptionSources(captionSources, this.speakers);
+  #renderOverview(overview) {
+    const { accepts_questions: acceptsQuestions, questions, polls, guests, caption_sources: captionSources = [] } = overview;
+    if (this.#isProducer) renderCaptionSources(captionSources, this.speakers);
     const onClick = () => this.#sendCommand({ method: "POST", path: "audience", body: { accepts_questions: !acceptsQuestions } });
     setContent(getElement("toggle-questions", HTMLElement), { text: acceptsQuestions ? "Stop taking questions" : "Take questions", onClick });
-    Object.entries(questionStateNames).forEach(([state, name], index) => setContent(this.#stateSelect.options[index], { text: `${name} (${counts[state] ?? 0})` }));
-    const emptyNote = acceptsQuestions ? "No questions here." : "Attendees cannot ask questions now.";
-    setText("questions-note", questions.length === maxListedCount ? `These are the oldest ${maxListedCount}.` : questions.length === 0 ? emptyNote : "");
+    this.#search.renderPage(overview, acceptsQuestions ? "No questions here." : "Attendees cannot ask questions now.");
     this.#renderRows("guests", guests.map((guest) => ({
       id: guest.id, text: guest.question.name ?? "Erased attendee", detail: describeGuest(guest, this.speakers),
       commands: listStateCommands("invitations", guest.id, { ended: guest.state === "accepted" ? "Return to the audience" : "End invitation" }),
     })));
+    const listsAllStates = !this.#search.getParameters().get("state");
     this.#renderRows("questions", questions.map(({ id, text, name, state, revision, vote_count: voteCount }) => {
       const commands = listStateCommands("questions", id, questionCommands[state], revision);
-      if (name && state !== "dismissed" && !guests.some((guest) => guest.question_id === id)) {
+      if (this.#isProducer && name && state !== "dismissed" && !guests.some((guest) => guest.question_id === id)) {
         commands.push({ label: "Invite on air", method: "POST", path: "invitations", body: { question_id: id } });
       }
-      return { id, text, detail: `${name ?? "Anonymous"}${state === "pending" ? "" : ` · ${formatVoteCount(voteCount)}`}`, commands };
+      const details = [name ?? "Anonymous", state !== "pending" && formatVoteCount(voteCount), listsAllStates && questionStateNames[state]];
+      return { id, text, detail: details.filter(Boolean).join(" · "), commands };
     }));
     const listedPolls = polls.filter((poll) => poll.state !== "hidden" || poll.counts.some(Boolean));
     this.#renderRows("polls", listedPolls.map((poll) => ({

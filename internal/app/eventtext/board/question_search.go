@@ -1,0 +1,140 @@
+package board
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// QuestionOrder is the order of a search's result.
+type QuestionOrder string
+
+// The orders. Of questions with equal votes, the older is first.
+const (
+	OldestFirst    QuestionOrder = "oldest"
+	NewestFirst    QuestionOrder = "newest"
+	MostVotesFirst QuestionOrder = "votes"
+)
+
+// maxSearchWordCount bounds the work for each question.
+const maxSearchWordCount = 20
+
+// QuestionSearch selects one page of questions.
+type QuestionSearch struct {
+	// State is empty for all states.
+	State QuestionState
+	// Each word of Query must be a substring of the text or of the name, in any letter case.
+	Query string
+	// Order is OldestFirst if it is empty.
+	Order QuestionOrder
+	// Cursor is empty, or the QuestionPage.NextCursor of a search with the same Order.
+	Cursor   string
+	MaxCount int
+}
+
+// QuestionPage is the result of a QuestionSearch.
+type QuestionPage struct {
+	// QuestionCounts counts all questions by state, whether or not they match.
+	QuestionCounts map[QuestionState]int `json:"question_counts"`
+	Questions      []QuestionStatus      `json:"questions"`
+	// MatchCount is the number of matches on all pages, of which Offset precede Questions.
+	MatchCount int `json:"match_count"`
+	Offset     int `json:"offset"`
+	// NextCursor is empty on the last page. It is valid on every server.
+	NextCursor string `json:"next_cursor,omitempty"`
+}
+
+// sortKey is a position in a QuestionOrder. Unlike an offset, it skips no question when an earlier one stops matching.
+type sortKey struct {
+	rank, time int64
+	id         ID
+}
+
+const cursorFormat = "%d.%d.%s"
+
+func parseCursor(cursor string) (key sortKey, err error) {
+	var id string
+	if _, err := fmt.Sscanf(cursor, cursorFormat, &key.rank, &key.time, &id); err != nil || key.id.UnmarshalText([]byte(id)) != nil {
+		return sortKey{}, fmt.Errorf("cursor is %.80q, expected the next_cursor of a previous response", cursor)
+	}
+	return key, nil
+}
+
+func compareSortKeys(left, right sortKey) int {
+	if order := cmp.Or(cmp.Compare(left.rank, right.rank), cmp.Compare(left.time, right.time)); order != 0 {
+		return order
+	}
+	return slices.Compare(left.id[:], right.id[:])
+}
+
+func (board *Board) getSortKey(record *questionRecord, order QuestionOrder) sortKey {
+	key := sortKey{time: record.Time, id: record.ID}
+	if order == NewestFirst {
+		key.rank = -record.Time
+	} else if votes := board.tallies[record.ID]; order == MostVotesFirst && votes != nil {
+		key.rank = -int64(votes.counts[1])
+	}
+	return key
+}
+
+func (search *QuestionSearch) validate(words []string) error {
+	states, orders := []QuestionState{Pending, Published, Answered, Dismissed}, []QuestionOrder{OldestFirst, NewestFirst, MostVotesFirst}
+	switch {
+	case search.State != "" && !slices.Contains(states, search.State):
+		return fmt.Errorf("state is %.40q, expected one of %q", search.State, states)
+	case search.Order != "" && !slices.Contains(orders, search.Order):
+		return fmt.Errorf("sort is %.40q, expected one of %q", search.Order, orders)
+	case len(words) > maxSearchWordCount:
+		return fmt.Errorf("the search has %d words, expected at most %d", len(words), maxSearchWordCount)
+	}
+	return nil
+}
+
+// SearchQuestions takes one pass over the questions, and memory for two pages. It reads neither a subject nor a voter.
+func (board *Board) SearchQuestions(search QuestionSearch) (page QuestionPage, err error) {
+	words := strings.Fields(strings.ToLower(search.Query))
+	var cursor sortKey
+	if err = search.validate(words); err == nil && search.Cursor != "" {
+		cursor, err = parseCursor(search.Cursor)
+	}
+	if err != nil {
+		return QuestionPage{}, err
+	}
+	page = QuestionPage{QuestionCounts: map[QuestionState]int{}, Questions: []QuestionStatus{}}
+	var keys []sortKey
+	// Once isFull is true, keys[:search.MaxCount] is sorted, and no key after its last element is on the page.
+	isFull := false
+	keepFirstKeys := func() {
+		slices.SortFunc(keys, compareSortKeys)
+		keys, isFull = keys[:min(len(keys), search.MaxCount)], len(keys) >= search.MaxCount
+	}
+	for id, record := range board.questions {
+		if record.Text == "" {
+			continue
+		}
+		state := board.getQuestionState(id)
+		page.QuestionCounts[state]++
+		if search.State != "" && state != search.State || slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(record.searchText, word) }) {
+			continue
+		}
+		page.MatchCount++
+		if key := board.getSortKey(record, search.Order); search.Cursor != "" && compareSortKeys(key, cursor) <= 0 {
+			page.Offset++
+		} else if !isFull || compareSortKeys(key, keys[search.MaxCount-1]) < 0 {
+			if keys = append(keys, key); len(keys) == 2*search.MaxCount {
+				keepFirstKeys()
+			}
+		}
+	}
+	keepFirstKeys()
+	for _, key := range keys {
+		question, _ := board.FindQuestion(key.id) // The pass has found it.
+		page.Questions = append(page.Questions, question)
+	}
+	if page.Offset+len(keys) < page.MatchCount {
+		last := keys[len(keys)-1]
+		page.NextCursor = fmt.Sprintf(cursorFormat, last.rank, last.time, last.id)
+	}
+	return page, nil
+}

@@ -74,6 +74,8 @@ func (speaker *Speaker) handleMessage(now clock.Instant, link *serverLink, messa
 		return speaker.handleChunk(now, link, &speaker.thumbnails[body[0]], body[1:])
 	case messageType == speakerwire.CueType:
 		return speaker.handleCue(now, link, body)
+	case messageType == speakerwire.TextType:
+		return speaker.handleText(now, link, body)
 	case messageType == speakerwire.LevelsType:
 		levels, err := speakerwire.ParseLevels(body)
 		speaker.status.Levels = levels

@@ -103,6 +103,7 @@ type Speaker struct {
 	// viewDigest identifies status.View.
 	viewDigest uint64
 	hasView    bool
+	text       textReceiver
 	stage      stage
 	sender     sender
 	monitor    monitor

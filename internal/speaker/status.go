@@ -83,6 +83,8 @@ type Status struct {
 	// Cues has the producers' latest private messages, oldest first. Levels has, for a producer, the speakers who are not silent.
 	Cues   []speakerwire.Cue
 	Levels []speakerwire.SpeakerLevel
+	// Text has the questions and polls for speakers, by their livetext keys. The caller must not change it.
+	Text map[string]string
 	// Recording tells how much is saved.
 	Recording spool.Status
 }
@@ -178,7 +180,7 @@ func (speaker *Speaker) GetStatus(now clock.Instant) Status {
 	status.MaxBitrates = speaker.config.Settings.Speaker.GetMaxBitrates()
 	status.IsRateLimited, status.IsPictureWithheld = speaker.isRateLimited(now), speaker.isPictureWithheld(now)
 	status.IsCongested, status.DeclinesVideo = speaker.isCongested(now, media.MainVideo), speaker.downlink.isCongested(now)
-	status.Recording = speaker.getRecordingStatus(now)
+	status.Recording, status.Text = speaker.getRecordingStatus(now), speaker.text.getValues(now)
 	for _, link := range speaker.links {
 		if link.isResponsive(now) {
 			status.ConnectedServerCount++

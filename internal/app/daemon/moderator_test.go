@@ -19,7 +19,7 @@ import (
 // moderatorPatterns are the only routes at which a moderator's token has an effect.
 var moderatorPatterns = []string{
 	"GET /api/meeting", "GET /api/console/session", "GET /api/console/phase/events", "GET /api/console/audience", "POST /api/console/audience",
-	"PATCH /api/console/questions", "POST /api/console/polls", "PATCH /api/console/polls",
+	"PATCH /api/console/questions", "PATCH /api/console/speaker-questions", "POST /api/console/polls", "PATCH /api/console/polls",
 }
 
 // listPatterns reads the routing tree of an http.ServeMux, which has no method for that.

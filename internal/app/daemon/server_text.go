@@ -59,6 +59,9 @@ func (process *Server) mountText() {
 			})
 			return hasResumed
 		}),
+		PublishSpeakerItems: func(items []livetext.Item) {
+			process.IngestHost.Post(func(now clock.Instant) { process.Machines.Ingest.SetSpeakerText(now, items) })
+		},
 		GetQueuedDuration: process.getQueuedDuration,
 		ID:                loaded.ID, SigningKey: loaded.Secrets.SigningKey,
 		ReserveResponse: func(byteCount int, isTLS bool) bool {

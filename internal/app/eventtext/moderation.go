@@ -32,7 +32,9 @@ type Overview struct {
 	AcceptsQuestions bool `json:"accepts_questions"`
 	// QuestionPage is selected by the parameters state, query, sort and cursor.
 	board.QuestionPage
-	Polls []board.PollStatus `json:"polls"`
+	// SentQuestions is the speakers' list.
+	SentQuestions []board.QuestionStatus `json:"sent_questions,omitempty"`
+	Polls         []board.PollStatus     `json:"polls"`
 	// A moderator gets no Guests, no CaptionSources, and no question's Subject.
 	Guests         []Guest              `json:"guests"`
 	CaptionSources []board.SourceStatus `json:"caption_sources,omitempty"`
@@ -41,6 +43,14 @@ type Overview struct {
 // SettingsRequest is the body of POST /api/console/audience.
 type SettingsRequest struct {
 	AcceptsQuestions bool `json:"accepts_questions"`
+}
+
+// SendingRequest is the body of PATCH /api/console/speaker-questions.
+type SendingRequest struct {
+	ID     board.ID `json:"id"`
+	IsSent bool     `json:"is_sent"`
+	// SpeakerRevision is optional: the one that the moderator has seen.
+	SpeakerRevision *int `json:"speaker_revision,omitempty"`
 }
 
 // PollRequest is the body of POST /api/console/polls. Nonce is as in QuestionRequest.
@@ -70,7 +80,7 @@ func (service *Service) getOverview(current call) (any, error) {
 	}
 	overview, isProducer := Overview{Guests: []Guest{}}, current.claims.Role == auth.Producer
 	if err := service.useBoard(func(state *board.Board) (err error) {
-		overview.AcceptsQuestions, overview.Polls = state.AcceptsQuestions(), state.ListPolls()
+		overview.AcceptsQuestions, overview.Polls, overview.SentQuestions = state.AcceptsQuestions(), state.ListPolls(), state.ListSentQuestions()
 		if isProducer {
 			overview.Guests, overview.CaptionSources = listGuests(state), state.ListSources(time.Now().UnixMilli())
 		}
@@ -79,9 +89,9 @@ func (service *Service) getOverview(current call) (any, error) {
 	}); err != nil {
 		return nil, convertToProblem(err)
 	}
-	if !isProducer {
-		for index := range overview.Questions {
-			overview.Questions[index].Subject = ""
+	for _, questions := range [][]board.QuestionStatus{overview.Questions, overview.SentQuestions} {
+		for index := 0; !isProducer && index < len(questions); index++ {
+			questions[index].Subject = ""
 		}
 	}
 	return overview, nil
@@ -111,12 +121,36 @@ func (service *Service) patchQuestion(current call) (any, error) {
 		return nil, err
 	}
 	return body, service.saveRecord(current.request.Context(), func(state *board.Board) ([]byte, error) {
-		// dismissRemovedQuestions would undo the decision.
-		if question, _ := state.FindQuestion(body.ID); body.State != board.Dismissed && question.Subject != "" && current.control.IsRevoked(question.Subject) {
-			return nil, fmt.Errorf("%w: the question's author has been removed from the meeting, so it stays dismissed", board.ErrConflict)
+		if body.State != board.Dismissed && isAuthorRemoved(state, body.ID, current.control) {
+			return nil, errAuthorRemoved
 		}
 		return state.PrepareDecision(body.ID, body.State, body.Revision, now)
 	})
+}
+
+func (service *Service) patchSpeakerQuestion(current call) (any, error) {
+	var body SendingRequest
+	if err := current.readBody(&body); err != nil {
+		return nil, err
+	}
+	now, err := service.readRequestTime(current)
+	if err != nil {
+		return nil, err
+	}
+	return body, service.saveRecord(current.request.Context(), func(state *board.Board) ([]byte, error) {
+		if body.IsSent && isAuthorRemoved(state, body.ID, current.control) {
+			return nil, errAuthorRemoved
+		}
+		return state.PrepareSending(body.ID, body.IsSent, body.SpeakerRevision, now)
+	})
+}
+
+// errAuthorRemoved refuses a decision that dismissRemovedQuestions would undo.
+var errAuthorRemoved = fmt.Errorf("%w: the question's author has been removed from the meeting, so it stays dismissed", board.ErrConflict)
+
+func isAuthorRemoved(state *board.Board, questionID board.ID, snapshot *control.Snapshot) bool {
+	question, _ := state.FindQuestion(questionID) // An unknown one has no author.
+	return question.Subject != "" && snapshot.IsRevoked(question.Subject)
 }
 
 func (service *Service) postPoll(current call) (any, error) {

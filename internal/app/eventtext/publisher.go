@@ -22,17 +22,17 @@ const (
 	totalsInterval = 200 * time.Millisecond
 )
 
-// Run publishes the attendees' part of the state, and applies removals, until ctx ends.
+// Run publishes the attendees' and the speakers' parts of the state, and applies removals, until ctx ends.
 func (service *Service) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() {
 		service.repeatWhileReady(ctx, audienceInterval, func(snapshot *control.Snapshot) { service.endRemovedGuests(ctx, snapshot) })
 	})
-	var items, audienceItems []livetext.Item
+	var items, audienceItems, speakerItems []livetext.Item
 	var audienceTime, totalsTime time.Time
 	service.repeatWhileReady(ctx, captionInterval, func(snapshot *control.Snapshot) {
-		hadItems := len(items) > 0
+		hadItems, hasSpeakerUpdate := len(items) > 0, false
 		_ = service.useBoard(func(state *board.Board) error {
 			if snapshot != service.captionControl {
 				service.captionControl = snapshot
@@ -45,12 +45,18 @@ func (service *Service) Run(ctx context.Context) {
 			if time.Since(audienceTime) >= audienceInterval {
 				service.dismissRemovedQuestions(state, snapshot)
 				audienceItems, audienceTime = state.ListAudienceItems(), time.Now()
+				previousItems := speakerItems
+				speakerItems = state.ListSpeakerItems()
+				hasSpeakerUpdate = len(previousItems)+len(speakerItems) > 0
 			}
 			items = slices.Concat(state.ListCaptionItems(time.Now(), native.ReadClock()), audienceItems)
 			return nil
 		})
 		if hadItems || len(items) > 0 {
 			service.config.PublishItems(items)
+		}
+		if hasSpeakerUpdate {
+			service.config.PublishSpeakerItems(speakerItems)
 		}
 	})
 }

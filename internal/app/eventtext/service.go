@@ -50,6 +50,8 @@ type Config struct {
 	RunAction func(ctx context.Context, actor string, action control.Action) error
 	// PublishItems replaces what the server's attendees receive.
 	PublishItems func(items []livetext.Item)
+	// PublishSpeakerItems replaces what the server's speakers receive.
+	PublishSpeakerItems func(items []livetext.Item)
 }
 
 // Service is one server's API. The owner calls Mount and Run.
@@ -108,11 +110,12 @@ func (service *Service) Mount(mux *http.ServeMux) {
 		})
 	}
 	for pattern, handle := range map[string]endpoint{
-		"GET /api/console/audience":    service.getOverview,
-		"POST /api/console/audience":   service.postSettings,
-		"PATCH /api/console/questions": service.patchQuestion,
-		"POST /api/console/polls":      service.postPoll,
-		"PATCH /api/console/polls":     service.patchPoll,
+		"GET /api/console/audience":            service.getOverview,
+		"POST /api/console/audience":           service.postSettings,
+		"PATCH /api/console/questions":         service.patchQuestion,
+		"PATCH /api/console/speaker-questions": service.patchSpeakerQuestion,
+		"POST /api/console/polls":              service.postPoll,
+		"PATCH /api/console/polls":             service.patchPoll,
 	} {
 		mux.Handle(pattern, service.newHandler(handle, auth.Producer, auth.Moderator))
 	}

@@ -93,7 +93,9 @@ func TestTokenIssuesPrivilegedLinksOnlyOnRequest(t *testing.T) {
 			people:   "a@x||operator|; b@x||producer|; c@x||attendee|; d@x||attendee|",
 			messages: []string{"2 attendee link", "1 producer link", "1 operator link", "a@x"},
 		},
-		"ignored column": {list: titles, flags: []string{"--ignore-column", "role"}, people: "a@x||attendee|; b@x||attendee|"},
+		"moderator":         {list: "Email,Role\na@x,Moderator\n", messages: []string{"--allow-roles moderator"}},
+		"moderator allowed": {list: "Email,Role\na@x,Moderator\n", flags: []string{"--allow-roles", "moderator"}, people: "a@x||moderator|", messages: []string{"1 moderator link"}},
+		"ignored column":    {list: titles, flags: []string{"--ignore-column", "role"}, people: "a@x||attendee|; b@x||attendee|"},
 		"other titles": {
 			list: titles + "c@x,Engineer\n", people: "a@x||attendee|; b@x||attendee|; c@x||attendee|",
 			messages: []string{`Ignored the column "Role"`, "3 attendee link"},

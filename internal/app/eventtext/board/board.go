@@ -13,18 +13,19 @@ import (
 
 // The first byte of a record is its kind.
 const (
-	captionKind    byte = 'c'
-	settingsKind   byte = 's'
-	questionKind   byte = 'q'
-	decisionKind   byte = 'd'
-	pollKind       byte = 'p'
-	pollStateKind  byte = 'o'
-	voteKind       byte = 'v'
-	invitationKind byte = 'i'
-	totalKind      byte = 't'
-	guestTokenKind byte = 'g'
-	voterLinkKind  byte = 'l'
-	sourceKind     byte = 'a'
+	captionKind     byte = 'c'
+	settingsKind    byte = 's'
+	questionKind    byte = 'q'
+	decisionKind    byte = 'd'
+	pollKind        byte = 'p'
+	pollStateKind   byte = 'o'
+	voteKind        byte = 'v'
+	invitationKind  byte = 'i'
+	totalKind       byte = 't'
+	guestTokenKind  byte = 'g'
+	voterLinkKind   byte = 'l'
+	sourceKind      byte = 'a'
+	speakerListKind byte = 'k'
 )
 
 // Board is not safe for concurrent use.
@@ -32,13 +33,15 @@ type Board struct {
 	// Servers names the servers that must agree on a closed poll's totals.
 	Servers []string
 
-	captions   captionSet
-	sources    map[string]*sourceRecord
-	settings   settingsRecord
-	questions  map[ID]*questionRecord
-	decisions  map[ID]*decisionSet
-	polls      map[ID]*pollRecord
-	pollStates map[ID]PollState
+	captions  captionSet
+	sources   map[string]*sourceRecord
+	settings  settingsRecord
+	questions map[ID]*questionRecord
+	decisions decisionMap
+	// speakerDecisions has Published for sending a question to the speakers, and Dismissed for withdrawing it.
+	speakerDecisions decisionMap
+	polls            map[ID]*pollRecord
+	pollStates       map[ID]PollState
 	// openedPolls has those that attendees have seen.
 	openedPolls map[ID]bool
 	totals      map[totalRecord]bool
@@ -56,7 +59,7 @@ type Board struct {
 // New returns the state without records.
 func New() *Board {
 	return &Board{
-		captions: newCaptionSet(), sources: map[string]*sourceRecord{}, questions: map[ID]*questionRecord{}, decisions: map[ID]*decisionSet{},
+		captions: newCaptionSet(), sources: map[string]*sourceRecord{}, questions: map[ID]*questionRecord{}, decisions: decisionMap{}, speakerDecisions: decisionMap{},
 		polls: map[ID]*pollRecord{}, pollStates: map[ID]PollState{}, openedPolls: map[ID]bool{}, totals: map[totalRecord]bool{},
 		voteKeys: map[ID][]voteKey{}, tallies: map[ID]*tally{}, voterLinks: map[voterLink]bool{}, invitations: map[ID]Invitation{},
 		guestExpiryTimes: map[ID]int64{},
@@ -72,7 +75,8 @@ func (board *Board) ApplyRecord(payload []byte) {
 	applyIfKind(sourceKind, payload, board.applySourceReport)
 	applyIfKind(settingsKind, payload, board.applySettings)
 	applyIfKind(questionKind, payload, board.applyQuestion)
-	applyIfKind(decisionKind, payload, board.applyDecision)
+	applyIfKind(decisionKind, payload, board.decisions.addDecision)
+	applyIfKind(speakerListKind, payload, board.speakerDecisions.addDecision)
 	applyIfKind(pollKind, payload, board.applyPoll)
 	applyIfKind(pollStateKind, payload, board.applyPollState)
 	applyIfKind(totalKind, payload, func(added *totalRecord) { board.totals[*added] = true })

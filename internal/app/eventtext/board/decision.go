@@ -35,7 +35,12 @@ type decisionSet struct {
 	// revision and time are the highest of all decisions.
 	revision int
 	time     int64
+	// restrictionTime is the latest of all restrictions, lifted or not.
+	restrictionTime int64
 }
+
+// decisionMap has a set for each question with a decision.
+type decisionMap map[ID]*decisionSet
 
 // getState resolves a tie by the alphabetical order of the states.
 func (set *decisionSet) getState() QuestionState {
@@ -47,12 +52,18 @@ func (set *decisionSet) getState() QuestionState {
 	}).State
 }
 
-func (board *Board) applyDecision(added *decisionRecord) {
-	set := cmp.Or(board.decisions[added.ID], &decisionSet{})
-	board.decisions[added.ID], set.revision, set.time = set, min(max(set.revision, added.Revision), maxRevision), max(set.time, added.Time)
+// getSet returns an empty set for a question without a decision.
+func (decisions decisionMap) getSet(id ID) *decisionSet { return cmp.Or(decisions[id], &decisionSet{}) }
+
+func (decisions decisionMap) addDecision(added *decisionRecord) {
+	set := decisions.getSet(added.ID)
+	decisions[added.ID], set.revision, set.time = set, min(max(set.revision, added.Revision), maxRevision), max(set.time, added.Time)
 	if added.State == Published {
 		set.publications, set.restrictions = append(set.publications, added), slices.DeleteFunc(set.restrictions, added.lifts)
-	} else if !slices.ContainsFunc(set.publications, func(publication *decisionRecord) bool { return publication.lifts(added) }) {
+		return
+	}
+	set.restrictionTime = max(set.restrictionTime, added.Time)
+	if !slices.ContainsFunc(set.publications, func(publication *decisionRecord) bool { return publication.lifts(added) }) {
 		set.restrictions = append(set.restrictions, added)
 	}
 }
@@ -73,20 +84,25 @@ func (board *Board) PrepareDecision(id ID, state QuestionState, seenRevision *in
 	case len(board.listPublishedQuestions()) >= MaxPublishedCount:
 		return nil, fmt.Errorf("%w: %d questions are published, which is the limit. Mark one as answered first", ErrConflict, MaxPublishedCount)
 	}
-	known := cmp.Or(board.decisions[id], &decisionSet{})
-	revision := max(known.revision, min(*cmp.Or(seenRevision, new(0)), maxRevision)) // The producer may have seen a decision that this server lacks.
-	record := decisionRecord{ID: id, State: state, Revision: min(revision, maxRevision-1) + 1, Time: max(now, known.time+1)}
+	now = max(now, board.getSendTime(id)+1) // isSent compares the two times.
+	return encodeRecord(decisionKind, board.decisions.getSet(id).newDecision(id, question.State, state, seenRevision, now)), nil
+}
+
+// newDecision returns the decision that follows those of set, which have resulted in currentState.
+func (set *decisionSet) newDecision(id ID, currentState, state QuestionState, seenRevision *int, now int64) decisionRecord {
+	revision := max(set.revision, min(*cmp.Or(seenRevision, new(0)), maxRevision)) // The producer may have seen a decision that this server lacks.
+	record := decisionRecord{ID: id, State: state, Revision: min(revision, maxRevision-1) + 1, Time: max(now, set.time+1)}
 	switch {
-	case state == question.State && revision == known.revision && (seenRevision == nil || *seenRevision < revision):
+	case state == currentState && revision == set.revision && (seenRevision == nil || *seenRevision < revision):
 		record.Revision = revision // A retry is the same decision.
 	case state != Published:
-	case revision > known.revision:
+	case revision > set.revision:
 		record.SeenRevisions = map[QuestionState]int{Answered: revision, Dismissed: revision}
 	default:
 		record.SeenRevisions = map[QuestionState]int{}
-		for _, restriction := range known.restrictions {
+		for _, restriction := range set.restrictions {
 			record.SeenRevisions[restriction.State] = max(record.SeenRevisions[restriction.State], min(restriction.Revision, maxRevision))
 		}
 	}
-	return encodeRecord(decisionKind, record), nil
+	return record
 }

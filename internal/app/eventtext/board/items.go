@@ -61,10 +61,18 @@ type indexItem struct {
 
 type pollEntry struct {
 	ID     ID        `json:"id"`
-	State  PollState `json:"state"`
+	State  PollState `json:"state,omitempty"`
 	Counts []int     `json:"counts,omitempty"`
 	// IsProvisional is true while Counts can change.
 	IsProvisional bool `json:"is_provisional,omitempty"`
+}
+
+func newPollEntry(poll PollStatus) pollEntry {
+	entry := pollEntry{ID: poll.ID, State: poll.State}
+	if poll.State == Shared {
+		entry.Counts, entry.IsProvisional = poll.Counts, len(poll.PendingServers) > 0
+	}
+	return entry
 }
 
 // contentItem is the immutable part of a question or poll.
@@ -81,11 +89,7 @@ func (board *Board) ListAudienceItems() (items []livetext.Item) {
 	}
 	index := indexItem{AcceptsQuestions: board.settings.AcceptsQuestions, Invitations: map[ID]ID{}}
 	for _, poll := range board.listShownPolls() {
-		entry := pollEntry{ID: poll.ID, State: poll.State}
-		if poll.State == Shared {
-			entry.Counts, entry.IsProvisional = poll.Counts, len(poll.PendingServers) > 0
-		}
-		index.Polls, items = append(index.Polls, entry), append(items, newItem(poll.ID.String(), contentItem{Text: poll.Text, Options: poll.Options}))
+		index.Polls, items = append(index.Polls, newPollEntry(poll)), append(items, newItem(poll.ID.String(), contentItem{Text: poll.Text, Options: poll.Options}))
 	}
 	for _, question := range board.listPublishedQuestions() {
 		index.QuestionIDs, index.VoteCounts = append(index.QuestionIDs, question.ID), append(index.VoteCounts, question.VoteCount)

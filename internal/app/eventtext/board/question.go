@@ -52,6 +52,9 @@ type QuestionStatus struct {
 	VoteCount int           `json:"vote_count"`
 	// Revision rises with each decision.
 	Revision int `json:"revision"`
+	// IsSent is true while the speakers' list has the question. SpeakerRevision rises with each sending and withdrawal.
+	IsSent          bool `json:"is_sent,omitempty"`
+	SpeakerRevision int  `json:"speaker_revision"`
 }
 
 type settingsRecord struct {
@@ -120,6 +123,9 @@ func (board *Board) FindQuestion(id ID) (QuestionStatus, error) {
 	status := QuestionStatus{Question: record.Question, State: Pending, VoteCount: board.getTally(id).counts[1]}
 	if decisions := board.decisions[id]; decisions != nil {
 		status.State, status.Revision = decisions.getState(), decisions.revision
+	}
+	if decisions := board.speakerDecisions[id]; decisions != nil {
+		status.IsSent, status.SpeakerRevision = board.isSent(status), decisions.revision
 	}
 	return status, nil
 }

@@ -33,6 +33,8 @@ type State struct {
 	SavedLag   int64             `json:"saved_lag_ms"`
 	Warnings   []string          `json:"warnings"`
 	Cues       []speakerwire.Cue `json:"cues"`
+	// Text is speaker.Status.Text, whose values are JSON.
+	Text map[string]string `json:"text,omitempty"`
 	// MayLackMedia is true if media of an earlier program, from before SavedUntil, can be lost. Warnings then has the cause.
 	MayLackMedia bool `json:"may_lack_media"`
 }
@@ -43,7 +45,7 @@ func Describe(now clock.Instant, status *speaker.Status, oldestHeldTime clock.In
 	state := State{
 		State: status.State, View: status.View, IsOnStage: status.IsOnStage, IsMuted: status.IsMuted, IsActive: status.IsActive, HasThumbnail: status.HasThumbnail,
 		SavedLag: status.Recording.Lag.Truncate(time.Second).Milliseconds(), Warnings: listWarnings(status), Cues: status.Cues,
-		MayLackMedia: status.Recording.HasAbandonedSource,
+		MayLackMedia: status.Recording.HasAbandonedSource, Text: status.Text,
 	}
 	state.IsFinished = status.Phase == control.Ended && oldestHeldTime == clock.Never && status.Recording.UnsavedBytes == 0 && !status.Recording.IsAirStatePending
 	if status.IsActiveHeld {

@@ -32,12 +32,13 @@ const pollCommands = {
 };
 
 /**
- * @typedef {{id: string, text: string, name?: string, state: keyof typeof questionStateNames, vote_count: number, revision: number}} Question
+ * @typedef {{id: string, text: string, name?: string, state: keyof typeof questionStateNames, vote_count: number, revision: number, is_sent?: boolean, speaker_revision: number}} Question
  * @typedef {object} Overview An `eventtext.Overview`.
  * @property {boolean} accepts_questions
  * @property {import("./console_captions.js").CaptionSource[]} [caption_sources]
  * @property {Record<string, number>} question_counts
  * @property {Question[]} questions
+ * @property {Question[]} [sent_questions]
  * @property {number} match_count
  * @property {number} offset
  * @property {string} [next_cursor]
@@ -56,6 +57,14 @@ const pollCommands = {
  */
 function listStateCommands(path, id, labels, revision) {
   return Object.entries(labels).map(([state, label]) => ({ label, method: "PATCH", path, body: { id, state, revision } }));
+}
+
+/**
+ * @param {Question} question
+ * @returns {Command}
+ */
+function getSendingCommand({ id, is_sent: isSent, speaker_revision: revision }) {
+  return { label: isSent ? "Withdraw from speakers" : "Send to speakers", method: "PATCH", path: "speaker-questions", body: { id, is_sent: !isSent, speaker_revision: revision } };
 }
 
 /**
@@ -155,7 +164,7 @@ export class ModerationPanel {
 
   /** @param {Overview} overview */
   #renderOverview(overview) {
-    const { accepts_questions: acceptsQuestions, questions, polls, guests, caption_sources: captionSources = [] } = overview;
+    const { accepts_questions: acceptsQuestions, questions, sent_questions: sentQuestions = [], polls, guests, caption_sources: captionSources = [] } = overview;
     if (this.#isProducer) renderCaptionSources(captionSources, this.speakers);
     const onClick = () => this.#sendCommand({ method: "POST", path: "audience", body: { accepts_questions: !acceptsQuestions } });
     setContent(getElement("toggle-questions", HTMLElement), { text: acceptsQuestions ? "Stop taking questions" : "Take questions", onClick });
@@ -165,14 +174,21 @@ export class ModerationPanel {
       commands: listStateCommands("invitations", guest.id, { ended: guest.state === "accepted" ? "Return to the audience" : "End invitation" }),
     })));
     const listsAllStates = !this.#search.getParameters().get("state");
-    this.#renderRows("questions", questions.map(({ id, text, name, state, revision, vote_count: voteCount }) => {
+    this.#renderRows("questions", questions.map((question) => {
+      const { id, text, name, state, revision, vote_count: voteCount } = question;
       const commands = listStateCommands("questions", id, questionCommands[state], revision);
+      if (state === "pending" || state === "published") commands.push(getSendingCommand(question));
       if (this.#isProducer && name && state !== "dismissed" && !guests.some((guest) => guest.question_id === id)) {
         commands.push({ label: "Invite on air", method: "POST", path: "invitations", body: { question_id: id } });
       }
       const details = [name ?? "Anonymous", state !== "pending" && formatVoteCount(voteCount), listsAllStates && questionStateNames[state]];
       return { id, text, detail: details.filter(Boolean).join(" · "), commands };
     }));
+    setVisible("sent-card", sentQuestions.length > 0);
+    this.#renderRows("sent-questions", sentQuestions.map((question) => ({
+      ...question, detail: question.name ?? "Anonymous",
+      commands: [...listStateCommands("questions", question.id, { answered: "Mark answered" }, question.revision), { ...getSendingCommand(question), label: "Withdraw" }],
+    })));
     const listedPolls = polls.filter((poll) => poll.state !== "hidden" || poll.counts.some(Boolean));
     this.#renderRows("polls", listedPolls.map((poll) => ({
       ...poll, detail: pollStateNames[poll.state] + (poll.pending_servers ? ` · Not final: waiting for ${poll.pending_servers.join(", ")}` : ""),

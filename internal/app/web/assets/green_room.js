@@ -1,7 +1,8 @@
-// The private part of the speaker page: the other speakers, and the producers' cues.
+// The private part of the speaker page: the other speakers, the producers' cues and the moderators' questions.
 
 import { bindButton, createElement, getElement, setText, setVisible } from "./dom.js";
 import { ScreenShares } from "./screen_shares.js";
+import { listSpeakerItems, renderSpeakerItems } from "./speaker_text.js";
 import { tabStorage } from "./storage.js";
 import { findThumbnailIndexes, getSpeakerName } from "./tile.js";
 
@@ -51,14 +52,19 @@ export class GreenRoom {
     if (newCues.length > 0) tabStorage.setItem(cuesKey, JSON.stringify(cues));
     this.#cues = cues.slice(cues.findIndex(({ id }) => String(id) === tabStorage.getItem(dismissedKey)) + 1);
     // The tab's title is all that a speaker sees of this page while another tab has the slides.
-    const title = this.#cues.length > 0 ? `● Cue – ${this.#title}` : this.#title;
+    const items = listSpeakerItems(state);
+    const hasQuestion = items.some(({ options }) => !options);
+    const title = this.#cues.length > 0 ? `● Cue – ${this.#title}` : hasQuestion ? `● Question – ${this.#title}` : this.#title;
     if (document.title !== title) document.title = title;
     const [list, texts] = [getElement("cues", HTMLElement), isHidden ? [] : this.#cues.map(({ text }) => text)];
     setVisible("cue-panel", texts.length > 0);
     if (list.textContent !== texts.join("")) list.replaceChildren(...texts.map((text) => Object.assign(createElement("p", "", text), { dir: "auto" })));
+    // Attendees see the same polls, but a sent question can be unpublished.
+    renderSpeakerItems(items.filter(({ options }) => options || !isHidden));
     setVisible("green-room", !isHidden);
     setVisible("privacy-panel", isHidden && this.#shares.isKnown);
-    setText("privacy-note", `${this.#cues.length > 0 ? "You have a cue. " : ""}Cues and backstage pictures are hidden, because your shared screen could show them.`);
+    const notes = `${this.#cues.length > 0 ? "You have a cue. " : ""}${hasQuestion ? "You have a question. " : ""}`;
+    setText("privacy-note", `${notes}Cues, questions and backstage pictures are hidden, because your shared screen could show them.`);
     this.#renderSpeakers(state);
   }
 

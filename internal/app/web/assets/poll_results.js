@@ -1,4 +1,4 @@
-// A poll's results, for attendees and producers.
+// A poll's results, for attendees, speakers and the console.
 
 import { createElement } from "./dom.js";
 import { setContent, syncChildren } from "./widgets.js";

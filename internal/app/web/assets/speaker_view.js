@@ -25,6 +25,7 @@ const savedLagWarningMs = 5000;
  * @property {boolean} [may_lack_media] Media from before saved_until_ms can be lost.
  * @property {string[] | null} warnings
  * @property {{id: number, text: string}[] | null} [cues]
+ * @property {Record<string, string>} [text] See speaker_text.js.
  * @property {boolean} [is_standby] Another tab of this browser runs the program, so this one receives no media.
  * @property {OffStates} [publisher_off_states] Those of that tab, while it publishes.
  */

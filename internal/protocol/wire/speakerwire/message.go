@@ -41,6 +41,8 @@ const (
 	LevelsType
 	// DuplicateType is a Duplicate to a server.
 	DuplicateType
+	// TextType is a Text from the forwarder.
+	TextType
 )
 
 // KindSet has bit k set for media.Kind k.

@@ -26,6 +26,11 @@ func FuzzParseMessages(f *testing.F) {
 	f.Add(speakerwire.AppendFeedback(nil, &speakerwire.Feedback{Restrictions: []control.Restriction{{ID: 4, Status: control.RestrictionLifted}}, OnStageMilliseconds: 1})[1:])
 	f.Add(speakerwire.AppendView(nil, 9, control.NewSnapshot("meeting", true).GetSpeakerView())[1:])
 	f.Fuzz(func(t *testing.T, body []byte) {
+		if text, err := speakerwire.ParseText(body); err == nil {
+			if again, err := speakerwire.ParseText(speakerwire.AppendText(nil, text)[1:]); err != nil || !reflect.DeepEqual(again, text) {
+				t.Fatalf("%+v parses again as %+v with error %v", text, again, err)
+			}
+		}
 		if ping, err := speakerwire.ParsePing(body); err == nil {
 			if again, err := speakerwire.ParsePing(speakerwire.AppendPing(nil, ping)[1:]); err != nil || !reflect.DeepEqual(again, ping) {
 				t.Fatalf("%+v parses again as %+v with error %v", ping, again, err)

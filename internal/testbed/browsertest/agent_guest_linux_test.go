@@ -26,7 +26,7 @@ func TestGuestFromAnAgentsPageKeepsTheirSharingChoice(t *testing.T) {
 	ann.pressButton("#accept-invitation")
 	ann.waitForText("#explanation", "off air")
 	ann.pressButton("#leave-stage")
-	ann.waitForText("#slate-detail", "Nobody can see or hear you")
+	ann.waitForText("#slate-title", "Waiting for a speaker")
 	if actual := getValue[string](ann, `document.querySelector("#upload-limit").value`); actual != "off" {
 		t.Errorf("the sharing choice is %q after the return, expected off", actual)
 	}

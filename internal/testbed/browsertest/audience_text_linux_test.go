@@ -115,8 +115,7 @@ func TestAttendeeGoesOnAirWithConsentAndReturns(t *testing.T) {
 	viewer.waitForPicture("#stage", annCamera)
 	viewer.waitForTone(annFrequency)
 	producer.pressLabeledButton("Return to the audience: Ann")
-	ann.waitForText("#slate-detail", "Nobody can see or hear you")
+	ann.waitForText("#slate-title", "Waiting for a speaker")
 	viewer.waitForText("#slate-title", "Waiting for a speaker")
-	ann.click("#join")
 	ann.waitForText("#phase", "Live")
 }

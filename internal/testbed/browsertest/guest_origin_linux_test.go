@@ -27,7 +27,7 @@ func TestGuestStaysOnTheOriginOfTheirLink(t *testing.T) {
 	ann.pressButton("#accept-invitation")
 	ann.waitForText("#explanation", "off air")
 	producer.pressLabeledButton("Return to the audience: Ann")
-	ann.waitForText("#slate-detail", "Nobody can see or hear you")
+	ann.waitForText("#slate-title", "Waiting for a speaker")
 	ann.checkTrue(fmt.Sprintf("location.origin === %q", origin))
 }
 

@@ -120,15 +120,17 @@ async function watchInPage(meeting, region) {
   bindButton("use-agent", async () => setText("agent-note", await openAgent(meeting, region, sharing)));
   const allowsPeers = () => sharing?.allowsPeers() ?? true;
   const peer = sharing && new PeerSource(tileCount, region);
+  // The link of a guest who returns from the speaker page says that they have joined.
+  const hasJoined = () => linkParameters.has("joined") || Boolean(tabStorage.getItem("joined"));
   const applyChoice = () => {
     if (sharing) peer?.setSharing(sharing.getUploadLimit(), sharing.allowsPeers());
     // The agent always connects to colleagues.
     setVisible("use-agent", !isPhone && allowsPeers());
-    setVisible("sharing-note", !missingFeature && allowsPeers() && !tabStorage.getItem("joined"));
+    setVisible("sharing-note", !missingFeature && allowsPeers() && !hasJoined());
   };
   applyChoice();
   if (sharing) sharing.handleChange = applyChoice;
-  if (!tabStorage.getItem("joined") && !(await waitInLobby(meeting))) return;
+  if (!hasJoined() && !(await waitInLobby(meeting))) return;
   tabStorage.setItem("joined", "true");
   startText(meeting, () => region);
   const createServerSource = () => Object.assign(new ServerSource(tileCount, region), { reason: missingFeature });

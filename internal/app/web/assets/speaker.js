@@ -26,7 +26,7 @@ const attendeeToken = linkParameters.get("attendee_token");
 const readClocks = () => ({ wallTime: Date.now(), pageTime: performance.now() });
 
 function returnToAudience() {
-  if (attendeeToken) location.replace(`/#${new URLSearchParams({ token: attendeeToken })}`);
+  if (attendeeToken) location.replace(`/#${new URLSearchParams({ token: attendeeToken, joined: "true" })}`);
 }
 
 /**

@@ -29,6 +29,7 @@ Each file of `decisions/` gives one problem, the options that were tried with th
 - [Holding the cap in every window](decisions/egress-window.md)
 - [Ordinary encoders and players](decisions/encoders.md)
 - [Captions, questions and polls](decisions/event-text.md)
+- [Moderators, and questions for speakers](decisions/moderators.md)
 - [Automatic captions](decisions/automatic-captions.md)
 - [A lost region](decisions/fallback-region.md)
 - [Offices without outside UDP](decisions/firewalled-offices.md)

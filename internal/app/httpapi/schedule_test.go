@@ -18,9 +18,10 @@ func TestProducerWithoutAnExpiryIsRefusedTwoWeeksAfterTheEnd(t *testing.T) {
 	}{{13, auth.NoExpiry, false}, {15, auth.NoExpiry, true}, {15, time.Now().Add(time.Hour), false}} {
 		snapshot := control.NewSnapshot("q1", false, control.Action{Kind: control.EndMeeting})
 		snapshot.Schedule.Meetings = []control.MeetingState{{Name: "q1", EndTime: time.Now().AddDate(0, 0, -test.dayCount)}}
-		err := httpapi.CheckRevocation(auth.Claims{Meeting: "q1", Role: auth.Producer, Expiry: test.expiry}, snapshot)
-		if (err != nil) != test.isRefused {
-			t.Errorf("error is %v for %+v", err, test)
+		for _, role := range []auth.Role{auth.Producer, auth.Moderator} {
+			if err := httpapi.CheckRevocation(auth.Claims{Meeting: "q1", Role: role, Expiry: test.expiry}, snapshot); (err != nil) != test.isRefused {
+				t.Errorf("error is %v for a %v with %+v", err, role, test)
+			}
 		}
 	}
 }

@@ -10,7 +10,6 @@ import (
 
 	"example.com/meshrelay/internal/base/node"
 	"example.com/meshrelay/internal/testbed/link"
-	"example.com/meshrelay/internal/testbed/plan"
 	"example.com/meshrelay/internal/testbed/runner/machine"
 	"example.com/meshrelay/internal/testbed/runner/part"
 )
@@ -86,8 +85,8 @@ func startEcho(t *testing.T, loopCount int) (*worker, [2]*echoHost) {
 }
 
 func runBacklog(behind *loop) {
-	for _, isBehind := behind.tryIteration(); isBehind; {
-		_, isBehind = behind.tryIteration()
+	for _, isBehind := behind.tryIteration(nil); isBehind; {
+		_, isBehind = behind.tryIteration(nil)
 	}
 }
 
@@ -115,14 +114,23 @@ func TestBacklogOfTheSendersLoopIsObserved(t *testing.T) {
 	}
 }
 
-func TestLoopTakesOverOnlyOverdueIterations(t *testing.T) {
-	for resumeTime, expectedCount := range map[time.Duration]int{0: 1, plan.Never: 0} {
-		created, echoes := startEcho(t, 2)
-		created.loops[0].tryIteration()
-		created.loops[0].resumeTime.Store(int64(plan.Never))
-		created.loops[1].resumeTime.Store(int64(resumeTime))
-		if created.loops[0].takeOverIterations(); len(echoes[1].seenTimes) != expectedCount {
-			t.Errorf("the host of a loop that resumes at %v received %d packets, expected %d", resumeTime, len(echoes[1].seenTimes), expectedCount)
+func TestThreadRunsItsOwnLoopUnlessAnotherIsOverdue(t *testing.T) {
+	own, other := &loop{index: 0}, &loop{index: 1}
+	thread := &clientThread{worker: &worker{loops: []*loop{own, other}}, loops: []*loop{own}}
+	for _, testCase := range []struct {
+		// The times are ms from now.
+		ownTime, otherTime int64
+		isOtherRunning     bool
+		expected           *loop
+	}{
+		{1, -2, false, nil}, {1, -4, false, other}, {1, -4, true, nil},
+		{0, -50, false, own}, {-10, -50, false, other}, {-10, -11, false, own}, {-10, -50, true, own},
+	} {
+		own.resumeTime.Store(testCase.ownTime * int64(time.Millisecond))
+		other.resumeTime.Store(testCase.otherTime * int64(time.Millisecond))
+		other.isRunning.Store(testCase.isOtherRunning)
+		if actual := thread.selectLoop(0); actual != testCase.expected {
+			t.Errorf("%+v: the thread selects %p, and its own loop is %p", testCase, actual, own)
 		}
 	}
 }

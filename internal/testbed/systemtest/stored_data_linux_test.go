@@ -35,6 +35,9 @@ type storedKind struct {
 
 const storedQuestion, storedCaption, storedSourceName = "Is this stored?", "automatic words", "studio-1"
 
+// storedSending begins the record that sends a question to the speakers.
+const storedSending = `k{"id":`
+
 func (kind storedKind) listFiles(files fs.FS) (paths []string) {
 	for _, pattern := range kind.patterns {
 		matches, _ := fs.Glob(files, pattern) // The patterns are valid.
@@ -85,7 +88,7 @@ func listStoredKinds(t *testing.T, sealed ranges.Set, video []byte) []storedKind
 		newKind("control logs", control.GetFileName("q1"), false, hasEntry(control.EndMeeting), "control-????????????????"),
 		newKind("text", textlog.GetFilePath("q1"), true, func(data []byte) bool {
 			summary, _ := textlog.SummarizeFile(data, "lab")
-			return summary.Damage == nil && summary.MissingCount == 0 && bytes.Contains(data, []byte(storedQuestion)) &&
+			return summary.Damage == nil && summary.MissingCount == 0 && bytes.Contains(data, []byte(storedQuestion)) && bytes.Contains(data, []byte(storedSending)) &&
 				bytes.Contains(data, []byte(storedCaption)) && bytes.Contains(data, []byte(storedSourceName))
 		}, "text/*"),
 		{name: "reports", patterns: []string{"reports/*"}, isDeleted: true, hasData: func(files fs.FS) bool {
@@ -210,7 +213,9 @@ func storeEveryKind(t *testing.T, meeting *meeting, cluster *config.Cluster) []b
 	testutil.CheckNoError(t, err)
 	for subject, text := range map[string]string{"val": storedQuestion, "eve@example.com": "Is this erased?"} {
 		question := eventtext.QuestionRequest{Text: text, Nonce: "0123456789abcdef"}
-		_, err = submitText(t.Context(), newConsoleClient(t, meeting, cluster, 1, "attendee", subject), http.MethodPost, "audience/questions", question)
+		id, err := submitText(t.Context(), newConsoleClient(t, meeting, cluster, 1, "attendee", subject), http.MethodPost, "audience/questions", question)
+		testutil.CheckNoError(t, err)
+		_, err = submitText(t.Context(), producer, http.MethodPatch, "console/speaker-questions", eventtext.SendingRequest{ID: id, IsSent: true})
 		testutil.CheckNoError(t, err)
 	}
 	for index := range cluster.Servers {

@@ -95,6 +95,7 @@ Each file of `decisions/` gives one problem, the options that were tried with th
 - [One shallow mesh for the pages and agents of a site](decisions/sites-of-pages.md)
 - [The picture on uplinks of 1 Mbit/s](decisions/slow-uplinks.md)
 - [The testbed on real sockets](decisions/socket-testbed.md)
+- [What makes a run on sockets valid](decisions/testbed-lag.md)
 - [The sockets driver](decisions/sockets-driver.md)
 - [Speaker IDs](decisions/speaker-ids.md)
 - [The speaker's core runs in the page](decisions/speaker-in-the-page.md)
@@ -120,6 +121,7 @@ Each file of `decisions/` gives one problem, the options that were tried with th
 - [The comparison sets on 1b181d26](measurements/comparison-sets-1b181d26.md)
 - [The page model compared with Chromium](measurements/page-model.md)
 - [A region of pages on real machines](measurements/pages-on-machines.md)
+- [Pages for each vCPU](measurements/pages-per-vcpu.md)
 - [Where the time goes in the full meeting](measurements/where-the-time-goes.md)
 - [New seeds on 11178573, and what the fixes cost](measurements/simulations-11178573.md)
 - [New seeds on a97cb558](measurements/simulations-a97cb558.md)

@@ -106,3 +106,4 @@ invalid through overload also exceeded the cap, the last of them with that later
 
 Attendees of a worker now share sockets and successful signature checks, which was rejected above, because 200 pages per machine were already late.
 [The runs on machines](../measurements/pages-on-machines.md) have the figures.
+Due times, the timer wheel that was rejected above, TLS, the probe and the packing of parts are in [pages-per-vcpu.md](../measurements/pages-per-vcpu.md).

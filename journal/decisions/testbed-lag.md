@@ -44,7 +44,19 @@ Emulated pages take no time to compute, before and after this change. A slow lap
 
 ## Agreement on idle cores
 
-AGREEMENT
+`bench run scenarios/mass-reload.yaml --scale 0.1 --warmup 20s --duration 22s`, which has a quarter of the pages reload and a server killed, ran alternately without and with this change
+on four cores that nothing else had priority on. The mesh is that of 1b181d26, without TLS. Each cell is real time, due times, and the simulator.
+
+| Seed | Lag p99 in real time, ms | Egress, % | Audio, % | Main video, % | Arrival p50, ms | Arrival p99, ms | Upload per delivered |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 732 | 9, 4 | 8.2, 8.7, 8.7 | 99.96, 99.68, 99.91 | 85.4, 89.6, 95.4 | 206, 198, 192 | 305, 310, 285 | 1.37, 1.37, 1.32 |
+| 733 | 7, 5 | 8.2, 8.1, 8.3 | 99.98, 99.99, 99.99 | 96.5, 98.6, 98.9 | 195, 187, 198 | 305, 288, 289 | 1.29, 1.27, 1.27 |
+| 734 | 5, 4 | 10.3, 9.5, 9.1 | 98.56, 98.45, 99.48 | 84.6, 78.4, 95.2 | 209, 198, 184 | 392, 395, 302 | 1.42, 1.43, 1.29 |
+| 735 | 6, 4 | 9.3, 8.9, 9.2 | 99.99, 99.99, 100 | 97.0, 97.9, 98.6 | 211, 199, 193 | 316, 301, 304 | 1.27, 1.26, 1.26 |
+| Mean | | 9.0, 8.8, 8.8 | 99.62, 99.53, 99.85 | 90.9, 91.1, 97.0 | 205, 196, 192 | 330, 324, 295 | 1.34, 1.33, 1.29 |
+
+The means of egress, audio and video agree, and their differences change sign between seeds. **One difference is systematic:** audio arrives 8 to 12 ms earlier at the median, because a loop's 1 to 2 ms are no longer added at every hop.
+That moves it toward the simulator. With seed 731 the run in real time was invalid (81 ms, 91% of the audio), and is no comparison; on due times it had 99.98%.
 
 ## Tests
 

@@ -9,3 +9,102 @@ show what the stalls of virtual machines and the tunnel between them cost.
    of 4 vCPUs for the servers and 7 of 8 vCPUs for the pages, and a few more of each to select from.
 2. Does the mesh of 1b181d26 still collapse in `server-stalls` on this testbed, with 4 vCPUs for each server, and what does the redesigned mesh do on
    the same machines, in alternating runs?
+
+## Answers
+
+1. **84 pages for each vCPU** of the pages' machines, at 1.2 Mbit/s. Two of seven such runs of the steady meeting were valid by [today's rule](../decisions/testbed-lag.md), and one of them also by the earlier one:
+   its p99 lag in real time was 6 ms, and the other's 16 ms. Machines are then half idle. What spoils a run is steal time that a probe does not foresee. 101 and 127 pages were invalid, and so were 63 at 2.5 Mbit/s,
+   all before the threads shared their loops.
+2. See [the pause of all servers](#the-pause-of-all-servers).
+
+The machines are virtual, with AMD EPYC processors. Their network is a user-space tunnel on the same vCPUs, with an MTU of 60,000 and a round trip of 2 ms. Their speed varies between runs, and by up to a factor of 2 between machines.
+
+## Each change alone
+
+Two workers of one meeting, one with the change and one without, ran 180 pages each at the same time on the same four Xeon vCPUs, as if they had eight. Then they swapped roles.
+The gain is the geometric mean of their ratios of processor time for a stage. The prototypes' gains were measured one run after another.
+
+| Change | Gain | Runs | Prototype |
+| --- | --- | --- | --- |
+| Huge pages | 1.20 | 2 | 1.16 to 1.24 |
+| Shared chunk copies and digests | 1.10 | 2 | 1.11 to 1.16 |
+| 100 pages in a loop, instead of 25 | 1.09 | 4 | 1.15, with 200 |
+| Timer wheel and due times | **1.00**, with 30 pages in a loop. It changes the lag. | 4 | 1.11 |
+| These four together | 1.42 | 4 | 1.5 |
+| References to repeated payloads | 392 to 150 Mbit/s between four workers | 1, and 2 with it | 484 to 158 |
+
+On machines, two runs switched among five ways to wake the loops every 3 s, so that all met the same neighbors. These are the means of the six machines of pages in each run.
+
+| Loops wake | Cores | Stages late in real time, % |
+| --- | --- | --- |
+| Every 1 ms | 3.65, 3.82 | 2.3, 4.0 |
+| **Every 2 ms** | 3.42, 3.67 | 0.6, 5.1 |
+| Every 3 ms | 3.33, 3.49 | 1.9, 2.5 |
+| Never sleep | 6.24, 6.65 | 1.6, 2.0 |
+| Every 1 ms, and run no other's overdue loop | 3.61, 3.74 | 2.0, 3.5 |
+
+- **Spinning** halves the late stages at best, and takes that time from the host's other machines, which may be ours. Rejected. A server's proxies stay at 1 ms, since the server times packet trains.
+- **Running another's overdue loop** gained nothing there, with little steal time. On a server's machine with 55% steal time, 6% of the stages were late with it and 18% without, in adjacent runs.
+- **Three loops for each of seven threads,** instead of six single loops, costs 5% more time and helps most. In seconds with under 5% steal time, 0.6% of a machine's stages were late in real time instead of 2.6%;
+  with 5% to 15%, 3.9% instead of 7.5%; above that, a fifth or more either way. Before it, one loop fell 300 ms behind on a machine that was half idle. Seven single loops were no better than six.
+- **A ballast** makes the garbage collector run about once a minute instead of every 15 s; each run took over 100 ms. Its effect on validity is not measured alone, and a pair of overloaded runs showed none.
+- **A server's niceness of 10.** In a storm of rescues its proxies waited for its threads. The lag at servers in `server-stalls` was 183 ms without, and 10 to 57 ms in six runs with it. The server then gets
+  what the proxies (up to 1.4 cores) and the tunnel leave, and its cells count the wait as busy time. So 4 vCPUs here are harsher than 4 vCPUs of a real server.
+
+A page costs 4.5 to 5.5 ms a second, against a roofline of 1.2 ms with its state in the cache. The profile is flat: no function has over 3.5%, and the top ones are the first reads of a page's
+store, associations and links. A page gets about two events in a slice, so nearly each misses the cache. Only longer slices would change that, and packets to servers cannot wait for them.
+
+**Wrong guess:** the first figures for the changes alone showed no gain for any, on two kinds of machine. The script had built the wrong commits.
+
+## Runs for the first question
+
+Each has 4,050 pages and six servers with TLS on 4 vCPUs each. "Steady" is `server-stalls` without its events, with warmups of 30 to 60 s. Lags are `observed`, `server`, `transfer` and `real_time` at p99, in ms.
+Steal is the mean of the worst machine of pages, and of servers.
+
+| Cluster | Run | Worker | Pages per vCPU | Steal, % | Lags | Valid | Audio, % | Main, % | Egress, % |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | `server-stalls`, profiled | 1 ms, 6 loops | 84 | 7, 7 | 4, 183, 3, 11 | No | 81.5 | 45.8 | 8.9 |
+| | 44 s, with the two worst machines | The same | 84 | 39, 33 | 40, 63, 114, 151 | No | 99.8 | 93.9 | 7.3 |
+| | The same | No takeover | 84 | 28, 57 | 9, 16, 34, 59 | No | 100 | 100 | 6.7 |
+| | The same | Spinning | 84 | 16, 57 | 5, 59, 10, 12 | No | 99.99 | 87.3 | 7.0 |
+| | The same | 2 ms | 84 | 26, 44 | 6, 33, 11, 23 | No | 99.95 | 99.6 | 7.0 |
+| 2 | Steady, on the worst six of eight | Five ways, 6 loops | 84 | 5, 6 | 3, 7, 3, 16 | **Yes** | 100 | 99.4 | 6.8 |
+| | The same | Five ways, 7 loops | 84 | 11, 6 | 4, 10, 13, 41 | No | 99.96 | 98.2 | 7.1 |
+| | Steady, profiled | 1 ms, 7 loops | 127 | 11, 7 | 143, 203, 273, 321 | No | 95.9 | 12.0 | 16.5 |
+| | `server-stalls` | The same | 84 | 12, 8 | 5, 57, 14, 36 | No | 77.3 | 38.2 | 9.2 |
+| 3 | Steady | 2 ms, 6 loops, ballast | 84 | 11, 42 | 5, 17, 22, 45 | No | 100 | 99.6 | 7.0 |
+| | Steady | The same | 101 | 15, 27 | 87, 146, 183, 251 | No | 99.7 | 95.3 | 9.0 |
+| | Steady | 1 ms, 6 loops | 101 | 13, 47 | 40, 71, 97, 132 | No | 99.4 | 88.7 | 8.6 |
+| | `town-hall` as one region, 320 s, no events | 2 ms, 6 loops, ballast | 63 | 13, 27 | 46, 128, 126, 181 | No | 97.2 | 59.0 | 8.9 |
+| | Steady | **Shared loops** | 84 | 8, 33 | 2, 8, 3, 6 | **Yes** | 100 | 99.98 | 6.7 |
+| | Steady | 6 loops | 84 | 29, 25 | 29, 37, 68, 115 | No | 99.97 | 97.5 | 7.5 |
+| | Steady | Shared loops | 84 | 37, 30 | 6, 18, 26, 46 | No | 100 | 99.99 | 7.0 |
+| | Steady | 6 loops | 84 | 25, 27 | 4, 8, 12, 33 | No | 100 | 99.99 | 6.7 |
+
+Only the two runs of `server-stalls` have violations: 5 and 6 `audio_stall`.
+
+## The probe
+
+`bench probe` loads every vCPU half of each millisecond. Its **speed** is stable: it ranged from 0.16 to 0.51 among machines and mostly repeated within 15%. A worker's cost follows about its square root, which is the weight.
+Its **steal time** finds machines that are bad now, and does not foresee the next ones. Two with 19% and 27% had 1% to 39% in the next runs. Others went from under 1% to 37%, 42% and 57% within minutes,
+and one from 18% to 1%. So probe before each run, start a fifth more machines than needed, and expect to repeat runs. A run cannot move pages, and the rule pools all machines: among 200, the few that are bad
+must stay under 1% of the packets between machines. Whether they do is not measured.
+
+## TLS, causes and parts
+
+- The proxy opens the real TLS connection when the emulated ClientHello arrives, and the emulated answer waits for it. So the server paces handshakes as it would outside. Each is a full one with ECDSA and X25519MLKEM768. Pages do not download their files.
+- A session's packet gets its cause when the page decrypts it, from the simulator's decoder. One that is lost has none.
+- A part had a checksum for each chunk: 1.0 MB for a server and 1.9 MB for ten speakers in 110 s. Now the merge regenerates a speaker's checksums, and a server sends one for 128 chunks.
+  Sending only 8 bits for a chunk, or only sums on both sides, would have left chunks unchecked. In the run of 320 s at 2.5 Mbit/s, servers' parts had 37 to 87 kB, and those with 540 pages and a speaker 227 to 236 kB.
+  **The one with two regions had 272 kB,** above the aim of 250. A class's `max_window_egress_share` is now interpolated within seconds; a region's stays exact.
+
+## The server
+
+With TLS, India's three servers carried 2,740 pages for each core in the first valid run, at 1,333 pages each, and the three of Europe, with ten speakers and 50 pages, used about 0.2 cores each. `perf` of one in a steady run:
+
+| TCP writes, with TLS's 4 | Reading and handling packets | Feed | Waking | `accountStreams` | UDP writes | Disk |
+| --- | --- | --- | --- | --- | --- | --- |
+| 34% | 18% | 10% | 9% | 8% | 4% | 3% |
+
+A third of the writes' time is loopback's receiving side. Encrypting twice costs 6% in all. No part was changed, since only fewer packets would gain much.
+`planTable` took 1.05 ms for 32 groups and 77 ms for 128, every 100 ms. Counting the groups once for each placement made that 0.07 and 2 ms (`BenchmarkPlanTable`).

@@ -96,7 +96,7 @@ must stay under 1% of the packets between machines. Whether they do is not measu
 - A session's packet gets its cause when the page decrypts it, from the simulator's decoder. One that is lost has none.
 - A part had a checksum for each chunk: 1.0 MB for a server and 1.9 MB for ten speakers in 110 s. Now the merge regenerates a speaker's checksums, and a server sends one for 128 chunks.
   Sending only 8 bits for a chunk, or only sums on both sides, would have left chunks unchecked. In the run of 320 s at 2.5 Mbit/s, servers' parts had 37 to 87 kB, and those with 540 pages and a speaker 227 to 236 kB.
-  **The one with two regions had 272 kB,** above the aim of 250. A class's `max_window_egress_share` is now interpolated within seconds; a region's stays exact.
+  The one with two regions had 272 kB, above the aim of 250, and Brotli instead of gzip then made its summary 49 kB smaller. A class's `max_window_egress_share` is now interpolated within seconds; a region's stays exact.
 
 ## The server
 

@@ -2,12 +2,13 @@ package checker
 
 import (
 	"cmp"
-	"compress/gzip"
 	"encoding/gob"
 	"errors"
 	"fmt"
 	"io"
 	"time"
+
+	"github.com/andybalholm/brotli"
 
 	"example.com/meshrelay/internal/protocol/deployment"
 	"example.com/meshrelay/internal/protocol/media"
@@ -232,7 +233,8 @@ func getOrCreate[K comparable, V any](values map[K]*V, key K) *V {
 
 // Encode writes the summary in the format that DecodeSummary reads.
 func (summary *Summary) Encode(writer io.Writer) error {
-	compressor := gzip.NewWriter(writer)
+	const compressionLevel = 10 // The result is a fifth smaller than gzip's, and takes a second for a large summary.
+	compressor := brotli.NewWriterLevel(writer, compressionLevel)
 	encoder := gob.NewEncoder(compressor)
 	if err := errors.Join(encoder.Encode(summaryVersion), encoder.Encode(summary), compressor.Close()); err != nil {
 		return fmt.Errorf("encode checker summary: %w", err)
@@ -242,11 +244,7 @@ func (summary *Summary) Encode(writer io.Writer) error {
 
 // DecodeSummary reads a summary that Encode wrote.
 func DecodeSummary(reader io.Reader) (*Summary, error) {
-	decompressor, err := gzip.NewReader(reader)
-	if err != nil {
-		return nil, fmt.Errorf("decode checker summary: %w", err)
-	}
-	decoder, summary := gob.NewDecoder(decompressor), NewSummary()
+	decoder, summary := gob.NewDecoder(brotli.NewReader(reader)), NewSummary()
 	var version int
 	if err := decoder.Decode(&version); err != nil {
 		return nil, fmt.Errorf("decode checker summary: %w", err)

@@ -19,7 +19,7 @@ The moderator's console has its own stream of five fields. The control stream na
 
 ## Search
 
-One pass over the questions keeps the best 200 sort keys. Each record holds its text in lower case. An index was not built: the pass takes 2 to 4 ms at 20,000.
+One pass over the questions keeps the best 200 sort keys. Each record holds its folded text. An index was not built: the pass takes 2 to 4 ms at 20,000.
 At the limit of 100,000 it takes 26 to 63 ms, under the mutex that captions need, once a second for each open console. That is the next thing to fix if a meeting gets there.
 
 Real processes on loopback and Chromium, three cores of a loaded machine, questions of 100 characters. Median, and the maximum in brackets, in ms:
@@ -37,6 +37,9 @@ No question had a vote in these runs. In `BenchmarkSearchQuestions`, where a ten
 
 Pages use a cursor, which is the last sort key. With an offset, each dismissal on page 1 moves an unseen question from page 2 to page 1. A cursor holds no state,
 so it survives a failover. A question that gains votes can still pass the cursor of the order by votes; at most 20 take votes at a time.
+
+The first version only ignored letter case, and its first user found no "Zürich" under "zurich". Folding now removes case and the marks U+0300 to U+036F, once for each record.
+Removing all nonspacing marks would merge different Japanese and Indic words. Letters without a decomposition, such as ø and ł, still differ from o and l. The table predates this change.
 
 An anonymous question has no author in any record, and the search reads only the text and the name.
 

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 )
 
 const (
@@ -41,7 +40,7 @@ type Question struct {
 type questionRecord struct {
 	Question
 	voteKey
-	// searchText is Text and Name in lower case.
+	// searchText is the foldText of Text and Name.
 	searchText string
 }
 
@@ -65,7 +64,7 @@ type settingsRecord struct {
 func (board *Board) applyQuestion(added *questionRecord) {
 	board.addVoteKey(added.ID, added.voteKey)
 	if old := board.questions[added.ID]; old == nil || added.Text == "" || old.Text != "" && added.Time < old.Time {
-		added.searchText = strings.ToLower(added.Text + "\n" + added.Name)
+		added.searchText = foldText(added.Text + "\n" + added.Name)
 		board.questions[added.ID] = added
 	}
 }

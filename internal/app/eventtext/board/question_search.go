@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"golang.org/x/text/cases"
+	"golang.org/x/text/unicode/norm"
 )
 
 // QuestionOrder is the order of a search's result.
@@ -24,7 +27,7 @@ const maxSearchWordCount = 20
 type QuestionSearch struct {
 	// State is empty for all states.
 	State QuestionState
-	// Each word of Query must be a substring of the text or of the name, in any letter case.
+	// Each word of Query must be a substring of the text or of the name, whatever their letter case and accents.
 	Query string
 	// Order is OldestFirst if it is empty.
 	Order QuestionOrder
@@ -43,6 +46,16 @@ type QuestionPage struct {
 	Offset     int `json:"offset"`
 	// NextCursor is empty on the last page. It is valid on every server.
 	NextCursor string `json:"next_cursor,omitempty"`
+}
+
+// foldText removes letter case and the block Combining Diacritical Marks. Other marks, such as the vowels of Indic scripts, stay.
+func foldText(text string) string {
+	return norm.NFC.String(strings.Map(func(character rune) rune {
+		if character >= 0x300 && character <= 0x36f {
+			return -1
+		}
+		return character
+	}, norm.NFD.String(cases.Fold().String(text))))
 }
 
 // sortKey is a position in a QuestionOrder. Unlike an offset, it skips no question when an earlier one stops matching.
@@ -93,7 +106,7 @@ func (search *QuestionSearch) validate(words []string) error {
 
 // SearchQuestions takes one pass over the questions, and memory for two pages. It reads neither a subject nor a voter.
 func (board *Board) SearchQuestions(search QuestionSearch) (page QuestionPage, err error) {
-	words := strings.Fields(strings.ToLower(search.Query))
+	words := strings.Fields(foldText(search.Query))
 	var cursor sortKey
 	if err = search.validate(words); err == nil && search.Cursor != "" {
 		cursor, err = parseCursor(search.Cursor)

@@ -111,6 +111,16 @@ func TestSearchFindsNoErasedQuestion(t *testing.T) {
 	}
 }
 
+func TestSearchIgnoresLetterCaseAndAccents(t *testing.T) {
+	state := newFixture(t)
+	state.askQuestion(Question{Text: "Zürich, Hauptstraße, Malaga, ガス?", Subject: "zoe", Name: "Zoe\u0308"})
+	for query, expected := range map[string]int{"zurich": 1, "ZÜRICH": 1, "zu\u0308rich": 1, "málaga": 1, "STRASSE": 1, "zoë": 1, "ガス": 1, "カス": 0, "zarich": 0} {
+		if page, err := state.SearchQuestions(QuestionSearch{Query: query, MaxCount: 1}); err != nil || page.MatchCount != expected {
+			t.Errorf("%q has %d matches with the error %v, expected %d", query, page.MatchCount, err, expected)
+		}
+	}
+}
+
 func TestInvalidSearchNamesItsParameter(t *testing.T) {
 	for expected, search := range map[string]QuestionSearch{
 		"state is": {State: "new"}, "sort is": {Order: "name"}, "cursor is": {Cursor: "1.2.x"}, "21 words": {Query: strings.Repeat("a ", 21)},

@@ -139,9 +139,10 @@ func (capacity *Capacity) decideGroup(group []Copy, precedingRate float64, rates
 	if wasSent && !wasPaused || class.isAudio() {
 		budget = &capacity.Send
 	}
-	// Without its first group of EarningClass, a cell would never have credit.
+	// An earning group may be larger than the whole limit, and without it the cell would never have credit. So it only has to
+	// begin in the first half.
 	limit := budget.getClassLimit(class, rates)
-	isPaused := capacity.CanPause && precedingRate+rate > limit && (class != EarningClass || precedingRate > 0 || limit <= 0)
+	isPaused := capacity.CanPause && precedingRate+rate > limit && (class != EarningClass || precedingRate >= limit/2)
 	for index := range group {
 		switch own := &group[index]; {
 		case own.State == Evicted:

@@ -71,7 +71,7 @@ func TestUnaffordableCopiesPauseAndStayInThePlan(t *testing.T) {
 }
 
 func TestCopiesOfAGroupPauseTogether(t *testing.T) {
-	copies := []allocator.Copy{newCopy(0, stripe.FullLevel, 500, 100), newCopy(1, stripe.FullLevel, 50, 100), newCopy(2, stripe.FullLevel, 50, 100)}
+	copies := []allocator.Copy{newCopy(0, stripe.FullLevel, 500, 150), newCopy(1, stripe.FullLevel, 50, 100), newCopy(2, stripe.FullLevel, 50, 100)}
 	copies[2].Group, copies[2].AdmissionTime = copies[1].Group, copies[1].AdmissionTime
 	allocator.Allocate(startTime, copies, newCapacity(250, 1000))
 	checkStates(t, "room for half of the group", copies, allocator.Sent, allocator.Paused, allocator.Paused)
@@ -133,13 +133,14 @@ func TestNewCopiesDisplaceOnlyLaterRanks(t *testing.T) {
 	}
 }
 
-// Only the first earning group may exceed the rate, and no copy of a later class is sent while an earning one is paused.
+// Only an earning group that begins in the first half of the rate may exceed it, and no copy of a later class is sent while an earning one is paused.
 func TestSentVideoFitsWhatAudioLeavesOfRandomPlans(t *testing.T) {
+	const maxCopyRate = 50
 	for seed := range uint64(500) {
 		random := rand.New(rand.NewPCG(seed, 1))
 		copies := make([]allocator.Copy, 1+random.IntN(60))
 		for index := range copies {
-			copies[index] = newCopy(index, stripe.Level(random.IntN(stripe.LevelCount)), 1<<random.IntN(8), float64(1+random.IntN(50)))
+			copies[index] = newCopy(index, stripe.Level(random.IntN(stripe.LevelCount)), 1<<random.IntN(8), float64(1+random.IntN(maxCopyRate)))
 		}
 		rate := float64(random.IntN(2000))
 		allocation := allocator.Allocate(startTime, copies, newCapacity(rate, math.Inf(1)))
@@ -152,7 +153,7 @@ func TestSentVideoFitsWhatAudioLeavesOfRandomPlans(t *testing.T) {
 				}
 			}
 		}
-		if videoCount > 1 && videoRate > rate-allocation.AudioRate {
+		if limit := rate - allocation.AudioRate; videoCount > 0 && videoRate > max(limit, limit/2+maxCopyRate) {
 			t.Fatalf("seed %d: %v of video is sent beside %v of audio, expected at most %v together", seed, videoRate, allocation.AudioRate, rate)
 		}
 	}

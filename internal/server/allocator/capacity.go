@@ -21,7 +21,7 @@ const (
 	// Control messages lower the rate for audio by at most maxControlShare. More is a burst of joins, which waits for audio.
 	maxControlShare = 0.25
 	// Up to maxSteadyShare of the floor is kept for audio until the end of each window. More audio relies on the credit of video.
-	maxSteadyShare = 0.7
+	maxSteadyShare = 0.35
 	// repairShare of the seeds' rate is left for the repairs in their subtrees.
 	repairShare = 0.12
 	// Video is admitted up to admissionShare of its rate, and evicted above planShare. Audio needs no room for key frames, and is

@@ -69,21 +69,22 @@ func (placement *placement) shortenLAN(base *node) bool {
 	return !base.isLocal
 }
 
-// probeForCopies takes the result of the member's probe from report, and starts a round of probes that is due.
+// probeForCopies takes the result of the member's probe from report, and starts a round of probes that is due. A round that
+// passes also ends the site's congestion.
 func (sites *siteLevels) probeForCopies(member *Member, report *wire.Report) {
 	now, own := sites.topology.now, member.site
 	copies := &own.copies
 	if index := slices.Index(copies.pending, member.id); index >= 0 && report.ReachedPeer == wire.ServerSupplier {
 		if copies.pending = slices.Delete(copies.pending, index, index+1); len(copies.pending) == 0 {
-			copies.provenCount, copies.interval, copies.nextRound = copies.testedCount, 0, now
+			copies.provenCount, copies.interval, copies.nextRound, own.congestionEnd = copies.testedCount, 0, now, min(own.congestionEnd, now)
 		}
 	}
-	if !copies.isExhausted || now < copies.nextRound || member.IsSiteCongested(now) {
+	if !copies.isExhausted && !member.IsSiteCongested(now) || now < copies.nextRound || member.AreRescuesSuspended(now) {
 		return
 	}
 	// Only the copies that flow during the probes count, and those of audio alone load the link little.
 	flowingCount := own.entryCounts[len(own.members[0].nodes)-1]
-	step := min(flowingCount, maxCopyStep)
+	step := min(max(flowingCount, 1), maxCopyStep)
 	copies.interval = min(max(2*copies.interval, minSiteProbeInterval), maxCopyProbeInterval)
 	copies.testedCount, copies.pending, copies.isExhausted, copies.nextRound = flowingCount+step, nil, false, now.Add(copies.interval)
 	start := sites.topology.random.IntN(len(own.members))

@@ -54,3 +54,16 @@ func TestSiteIsCongestedOnlyIfAShareOfItsMembersLoseMessages(t *testing.T) {
 		})
 	}
 }
+
+func TestCongestionOfASiteEndsWhenProbesPass(t *testing.T) {
+	const elapsedTime = 5 * time.Second
+	for probeResult, isCongested := range map[wire.PeerID]bool{wire.ServerSupplier: false, wire.NoSupplier: true} {
+		meeting := newLossyOffice(t, 100)
+		for _, own := range meeting.peers {
+			own.report.ReachedPeer = probeResult
+		}
+		if meeting.runTicks(int(elapsedTime / tracker.TickInterval)); meeting.peers[0].member.IsSiteCongested(meeting.now) != isCongested {
+			t.Errorf("IsSiteCongested is %t after %v with the probe result %d, expected %t", !isCongested, elapsedTime, probeResult, isCongested)
+		}
+	}
+}

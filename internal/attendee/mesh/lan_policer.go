@@ -65,9 +65,3 @@ func (mesh *Mesh) limitPolicedRate(siteRate int) int {
 	}
 	return siteRate
 }
-
-// isLateUpstream reports whether the supplier of a stripe is on the LAN and starves itself, while the site's link is not congested.
-// Late chunks are then no evidence about any link that a lower level would relieve.
-func (suppliers *supplierSet) isLateUpstream(state *stripeState) bool {
-	return suppliers.table.isLANSupplier(state.supplier) && state.supplier.starving != 0 && suppliers.now >= suppliers.downlink.siteCongestionEnd
-}

@@ -59,3 +59,24 @@ func TestLANVideoIsSilentOnlyIfAllOfItsSuppliersAre(t *testing.T) {
 		}
 	}
 }
+
+func TestLateChunksOnALANCountOnlyWhereALowerLevelHelps(t *testing.T) {
+	now := clock.Instant(time.Minute)
+	for name, testCase := range map[string]struct {
+		isLocal        bool
+		downlink       downlinkState
+		isLateUpstream bool
+	}{
+		"supplier on the LAN": {true, downlinkState{}, true},
+		"policed path":        {true, downlinkState{limit: 1, isLANPathPoliced: true}, true},
+		"supplier outside":    {false, downlinkState{}, false},
+		"narrow downlink":     {true, downlinkState{limit: 1}, false},
+		"congested site":      {true, downlinkState{siteCongestionEnd: now + 1}, false},
+	} {
+		uplink := &uplinkState{site: sitePath{roundTrip: time.Millisecond}}
+		suppliers := supplierSet{sharedState: &sharedState{now: now}, uplink: uplink, downlink: &testCase.downlink, table: &stripeTable{uplink: uplink}}
+		if actual := suppliers.isLateUpstream(&stripeState{supplier: &Supplier{isLocal: testCase.isLocal}}); actual != testCase.isLateUpstream {
+			t.Errorf("%s: isLateUpstream is %t, expected %t", name, actual, testCase.isLateUpstream)
+		}
+	}
+}

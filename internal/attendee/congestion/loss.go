@@ -1,8 +1,8 @@
 package congestion
 
-// A policer drops at least minPolicedLossCount packets and minPolicedLossPercent of a sample, in minSampleGapCount gaps. One gap is
-// the loss burst of a radio link.
-const minPolicedLossCount, minPolicedLossPercent, minSampleGapCount = 4, 10, 2
+// A policer drops at least minPolicedLossCount packets and minPolicedLossPercent of a sample, in minSampleGapCount gaps. The loss burst of
+// a radio link leaves one gap in each association of a link.
+const minPolicedLossCount, minPolicedLossPercent, minSampleGapCount = 4, 10, 4
 
 // LossSample counts the packets of one path, for about as long as a key frame takes. A gap is a sequence of lost packets.
 type LossSample struct{ packetCount, lostCount, gapCount int }

@@ -12,8 +12,8 @@ func TestOnlyRepeatedHeavyLossIsAPolicer(t *testing.T) {
 		gaps        []int
 		isPoliced   bool
 	}{
-		"clipped key frame":     {60, []int{3, 0, 2, 4}, true},
-		"burst of a radio link": {40, []int{0, 12, 0}, false},
+		"clipped key frame":     {60, []int{3, 0, 2, 4, 1}, true},
+		"burst of a radio link": {40, []int{5, 6, 1, 0}, false},
 		"random loss":           {100, []int{1, 2, 1, 1}, false},
 		"idle path":             {6, []int{1, 1}, false},
 	} {

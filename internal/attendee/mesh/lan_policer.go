@@ -31,8 +31,9 @@ func (consumers *consumerSet) checkLANLoss() {
 		}
 		consumer.loss = congestion.LossSample{}
 	}
+	// An office relay has declared its rate. Its consumers all lose packets when they start together.
 	uplink := consumers.uplink
-	if lossyCount < max(2, pathCount*2/3+1) || !uplink.isOnLAN() || uplink.processor.IsOverloaded() {
+	if lossyCount < max(2, pathCount*2/3+1) || !uplink.isOnLAN() || consumers.config.LANRate > 0 || uplink.processor.IsOverloaded() {
 		return
 	}
 	// Half of what has arrived leaves room for key frames.

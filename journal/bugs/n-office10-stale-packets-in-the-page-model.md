@@ -11,4 +11,5 @@ closed another page's new one. Real associations have their own ICE credentials 
 
 **Test.** `TestRestartedOfficeRelayKeepsItsNewLinks`.
 
-**Open.** Without outside UDP, the loss of a relay costs up to 0.06% of the audio in 4 of 48 runs. `TestOfficeWithoutOutsideUDPKeepsAllAudioWhenItsRelayIsLost` is marked.
+**Remainder.** Without outside UDP, the loss of a relay cost up to 0.06% of the audio in 4 of 48 runs. The next supplier's backlog looked like a full downlink, so pages did not ask
+for lost manifests; [a stall is not congestion](../decisions/stalls-and-congestion.md) has the fix. `TestOfficeWithoutOutsideUDPKeepsAllAudioWhenItsRelayIsLost` covers it.

@@ -1,8 +1,7 @@
 package congestion
 
-// A policer drops at least minPolicedLossCount packets and minPolicedLossPercent of a sample, in minSampleGapCount gaps. The loss burst of
-// a radio link leaves one gap in each association of a link.
-const minPolicedLossCount, minPolicedLossPercent, minSampleGapCount = 4, 10, 4
+// A policer drops at least minPolicedLossCount packets and minPolicedLossPercent of a sample.
+const minPolicedLossCount, minPolicedLossPercent = 4, 10
 
 // LossSample counts the packets of one path, for about as long as a key frame takes. A gap is a sequence of lost packets.
 type LossSample struct{ packetCount, lostCount, gapCount int }
@@ -15,7 +14,8 @@ func (sample *LossSample) AddGap(lostCount int) {
 	sample.lostCount, sample.gapCount = sample.lostCount+lostCount, sample.gapCount+min(lostCount, 1)
 }
 
-// IsPoliced reports whether the loss exceeds that of a radio link.
-func (sample *LossSample) IsPoliced() bool {
-	return sample.gapCount >= minSampleGapCount && sample.lostCount >= minPolicedLossCount && 100*sample.lostCount >= minPolicedLossPercent*sample.packetCount
+// IsPoliced reports whether the loss is heavy, and has at least minGapCount gaps. The loss burst of a radio link leaves one in
+// each association.
+func (sample *LossSample) IsPoliced(minGapCount int) bool {
+	return sample.gapCount >= minGapCount && sample.lostCount >= minPolicedLossCount && 100*sample.lostCount >= minPolicedLossPercent*sample.packetCount
 }

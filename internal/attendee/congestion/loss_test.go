@@ -13,16 +13,16 @@ func TestOnlyRepeatedHeavyLossIsAPolicer(t *testing.T) {
 		isPoliced   bool
 	}{
 		"clipped key frame":     {60, []int{3, 0, 2, 4, 1}, true},
-		"burst of a radio link": {40, []int{5, 6, 1, 0}, false},
+		"burst of a radio link": {40, []int{5, 7, 0}, false},
 		"random loss":           {100, []int{1, 2, 1, 1}, false},
-		"idle path":             {6, []int{1, 1}, false},
+		"idle path":             {6, []int{1, 1, 1}, false},
 	} {
 		var sample congestion.LossSample
 		sample.AddPackets(testCase.packetCount)
 		for _, lostCount := range testCase.gaps {
 			sample.AddGap(lostCount)
 		}
-		if isPoliced := sample.IsPoliced(); isPoliced != testCase.isPoliced {
+		if isPoliced := sample.IsPoliced(3); isPoliced != testCase.isPoliced {
 			t.Errorf("%s: IsPoliced is %t for the gaps %v in %d packets, expected %t", name, isPoliced, testCase.gaps, testCase.packetCount, testCase.isPoliced)
 		}
 	}

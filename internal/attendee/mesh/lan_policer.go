@@ -13,6 +13,8 @@ import (
 const (
 	// lossWindow holds the losses of one key frame.
 	lossWindow = 150 * time.Millisecond
+	// One path alone needs more gaps than it has associations of video. Fewer suffice if most paths have them.
+	minSingleGapCount, minSharedGapCount = 3, 2
 	// A policed path is paced at pacedCopyCount times the media's rate, which passes a key frame in about 130 ms.
 	pacedCopyCount = 2
 	// A policed supplier keeps minPolicedCopyPercent of one copy's rate, and so the audio of all its consumers.
@@ -25,7 +27,7 @@ func (consumers *consumerSet) checkLANLoss() {
 	for _, consumer := range consumers.connected {
 		if consumer.isLocal && consumer.granted != 0 {
 			pathCount, receivedRate = pathCount+1, receivedRate+consumer.receiveRate
-			if consumer.loss.IsPoliced() {
+			if consumer.loss.IsPoliced(minSharedGapCount) {
 				lossyCount++
 			}
 		}
@@ -47,7 +49,7 @@ func (suppliers *supplierSet) checkLANLoss() {
 	downlink := suppliers.downlink
 	downlink.isLANPathPoliced = downlink.isLANPathPoliced && downlink.GetCapacity() > 0
 	for _, supplier := range suppliers.neighbors {
-		if supplier.loss.IsPoliced() && suppliers.table.isLANSupplier(supplier) && supplier.granted&^stripe.Manifests != 0 && downlink.GetCapacity() == 0 {
+		if supplier.loss.IsPoliced(minSingleGapCount) && suppliers.table.isLANSupplier(supplier) && supplier.granted&^stripe.Manifests != 0 && downlink.GetCapacity() == 0 {
 			downlink.isLANPathPoliced = downlink.NotePolicer(suppliers.now, pacedCopyCount*downlink.MediaRate)
 		}
 		supplier.loss = congestion.LossSample{}

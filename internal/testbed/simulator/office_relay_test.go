@@ -166,3 +166,21 @@ func TestRestartedOfficeRelayKeepsItsNewLinks(t *testing.T) {
 		})
 	}
 }
+
+// The second relay's backlog must not keep pages from asking for the audio that they lack.
+func TestOfficeWithoutOutsideUDPKeepsAllAudioWhenItsRelayIsLost(t *testing.T) {
+	t.Parallel()
+	for _, testCase := range []struct {
+		seed       uint64
+		relayCount int
+	}{{2, 1}, {22, 1}, {7, 2}, {15, 2}, {2, 2}, {6, 2}} {
+		t.Run(fmt.Sprintf("%+v", testCase), func(t *testing.T) {
+			t.Parallel()
+			source := loadRelayedOffice(t, scenario.NATUDPBlocked, testCase.relayCount > 1, testCase.relayCount)
+			source.Seed = testCase.seed
+			options := newOptions(source)
+			failFirstMember(&options, source.Warmup+2*time.Second, func(relay *simulator.Node, _ time.Duration) { relay.Kill() })
+			checkAtLeast(t, "audio_on_time", runSimulation(t, options).Result.Total.AudioOnTime, 0.9999)
+		})
+	}
+}

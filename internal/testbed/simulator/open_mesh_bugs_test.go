@@ -1,13 +1,11 @@
 package simulator_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/scenario"
-	"example.com/meshrelay/internal/testbed/simulator"
 )
 
 // This is deep-cascade for one cell.
@@ -60,23 +58,4 @@ func TestAttendeesOnTCPKeepTheirVideoWhenTheirRegionReturns(t *testing.T) {
 			checkAtLeast(bug.BindSubtest(t), "main_on_time in the return", getMeanOfEast(result, second, second+1, getMainShare), lowest)
 		}
 	})
-}
-
-// About a quarter of the seeds show it.
-func TestOfficeWithoutOutsideUDPKeepsAllAudioWhenItsRelayIsLost(t *testing.T) {
-	t.Parallel()
-	bug := knownbug.ExpectFailure(t, "n-office10", `^audio_on_time is (\S+),`).WithMinimum(0.999)
-	for _, testCase := range []struct {
-		seed       uint64
-		relayCount int
-	}{{2, 1}, {22, 1}, {7, 2}, {15, 2}, {2, 2}, {6, 2}} {
-		t.Run(fmt.Sprintf("%+v", testCase), func(t *testing.T) {
-			t.Parallel()
-			source := loadRelayedOffice(t, scenario.NATUDPBlocked, testCase.relayCount > 1, testCase.relayCount)
-			source.Seed = testCase.seed
-			options := newOptions(source)
-			failFirstMember(&options, source.Warmup+2*time.Second, func(relay *simulator.Node, _ time.Duration) { relay.Kill() })
-			checkAtLeast(bug.BindSubtest(t), "audio_on_time", runSimulation(t, options).Result.Total.AudioOnTime, 0.9999)
-		})
-	}
 }

@@ -43,8 +43,8 @@ var plantedBugs = []plantedBug{
 		// A speaker's reports also reveal what a restore has lost, so the bug overrides both checks.
 		name: "sealing a restored region", file: "app/archive/gaps.go", expectedProblem: "wrong_export_status",
 		original: "if !archive.isOver(report) {",
-		replacement: "if report.Status == Unverified && !slices.ContainsFunc(archive.GetRegions(), " +
-			"func(region segment.RegionNames) bool { return !hasSignature(archive.seal, region.Name) }) && " +
+		replacement: "isSigned := true; for _, region := range archive.GetRegions() { isSigned = isSigned && hasSignature(archive.seal, region.Name) }; " +
+			"if report.Status == Unverified && isSigned && " +
 			"slices.ContainsFunc(archive.sources, func(state *sourceState) bool { return state.listing.IsRestored }) " +
 			"{ report.Status = Complete; return } else if !archive.isOver(report) {",
 	},

@@ -12,3 +12,9 @@ most thumbnail frames are one chunk, whose loss only the next frame shows, 67 ms
 **Test.** `TestLostThumbnailChunkIsResentWithinTheMaxDelay`, `TestThumbnailsAreOnTimeOnALossyLinkWithoutMainVideoParity`.
 
 **Cost.** Links of 54 to 77 ms carry video parity, within the same budget. It leaves 144 KiB of that to audio and resends, as on longer links.
+
+## The last chunk of a main frame
+
+**How it showed.** Other packet sizes moved that seed's loss to the last chunk of a main frame. The next frame showed the gap 35 ms later, and the frame was announced after 287 ms.
+
+**Fix.** All video has parity from a one-way delay of 67 ms, with the thumbnails' reserve. **Cost.** More of the same budget is used on links of 67 to 77 ms; that was not measured.

@@ -16,7 +16,8 @@ const (
 	// that much later, and late audio is useless.
 	failoverDelay = 150 * time.Millisecond
 	// thumbnailGapDelay is a thumbnail's frame interval. Most of its frames are one chunk, whose loss only the next frame shows.
-	thumbnailGapDelay = 70 * time.Millisecond
+	// mainGapDelay is that of the other video, for the loss of a frame's last chunk.
+	thumbnailGapDelay, mainGapDelay = 70 * time.Millisecond, 30 * time.Millisecond
 	// maxGroupChunkCount and maxGroupDuration bound a group of video chunks. A frame of a key frame's
 	// size has several groups.
 	maxGroupChunkCount, maxGroupDuration = 10, 45 * time.Millisecond
@@ -176,7 +177,7 @@ func (relay *Relay) sendParityToRegion(now clock.Instant, region uint8, group *p
 	switch slack := relay.settings.Playout.Delay - receiver.Clock.GetMinRoundTrip()*3/2 - overhead; {
 	case slack < 0:
 		sendTo(receiver, reserveBytes)
-	case slack < thumbnailGapDelay && group.hasKind(media.ThumbnailVideo):
+	case slack < thumbnailGapDelay && group.hasKind(media.ThumbnailVideo), slack < mainGapDelay && first.Stream.Kind != media.Audio:
 		sendTo(receiver, thumbnailParityReserveBytes)
 	}
 	if first.Stream.Kind == media.Audio {

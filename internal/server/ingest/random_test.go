@@ -77,7 +77,7 @@ func checkLayoutRecovery(t *testing.T, seed uint64) {
 	cluster.checkLayout(active, start)
 }
 
-// In this seed, a thumbnail's chunk is lost on a backbone of 69 ms. Any change of the traffic can move that loss.
+// In this seed, the last chunk of a video frame is lost on a backbone of 69 ms. Any change of the traffic can move that loss.
 func TestLostThumbnailChunkIsResentWithinTheMaxDelay(t *testing.T) {
 	checkLayoutRecovery(t, 27)
 }

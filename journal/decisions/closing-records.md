@@ -47,7 +47,12 @@ The old test of a damaged spool expected 3 for lost chunks that their program ha
 
 ## Results
 
-- **Simulated.** 1,300 new campaign seeds on builds of this work gave no false 0. The checker now fails any complete export that lacks an on-air chunk.
+- **Simulated.** 2,681 new campaign seeds ran, the last 1,376 on the commit that added closing records. The checker now fails any complete export that lacks an on-air chunk.
+  - Two gave a false 0, 11400147 and 11401039. In both, a speaker of a `start_live` meeting had never reached a server when a backup was made: [the remaining case](#what-no-record-can-show).
+  - 11000515 gave a false 3. After the end, a speaker's disk was emptied and the program crashed 10 ms after its admission, so nothing dates that epoch. Accepting the loss ends it.
+  - 11400167 gave 1 with every saved chunk. A speaker's disk was reverted, and a server lost the only copy of some acknowledged chunks. It was not examined further.
+  - In 11400256 and 11401255 the checker expected frames from after the meeting's end. That check is corrected.
+- **Real processes.** Of 11 earlier reproduction cases about exports and backups, 10 are right. The other expects 0 after a crash on air with an empty spool, which now gives 3 by design.
 - **Simulated.** The converter and 1b181d26 gave the same status for 363 exports and 1,571 backups of that release's servers.
 
 ## What went wrong on the way

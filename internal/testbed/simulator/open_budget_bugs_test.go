@@ -12,13 +12,12 @@ import (
 // The cell reads its input in order, so a request for audio waits behind the requests for video that precede it.
 func TestSaturatedCellAnswersRequestsForAudioBeforeVideo(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.ExpectFailure(t, "n-processor2", `^rescue_priority count is (\d+),`).WithMaximum(40)
 	source := parseScenario(t, strings.Replace(pagesWithProxies, "duration: 8s", "duration: 3s", 1)+`
 events: [{at: 0s, action: leave, select: {share: 20%, order: top_uploaders}, silent: true}]`)
 	options := newOptions(source)
 	options.ServerPacketCost = simulator.PacketCost{SendTime: 150 * time.Microsecond, ReceiveTime: 150 * time.Microsecond}
 	if count := runSimulation(t, options).Result.Violations["rescue_priority"]; count > 0 {
-		bug.Errorf("rescue_priority count is %d, expected 0", count)
+		t.Errorf("rescue_priority count is %d, expected 0", count)
 	}
 }
 

@@ -13,5 +13,4 @@ closed another page's new one. Real associations have their own ICE credentials 
 
 **Remainder.** Without outside UDP, the loss of a relay cost up to 0.06% of the audio in 4 of 48 runs. The next supplier's backlog looked like a full downlink, so pages did not ask
 for lost manifests; [a stall is not congestion](../decisions/stalls-and-congestion.md) has the fix. `TestOfficeWithoutOutsideUDPKeepsAllAudioWhenItsRelayIsLost` covers it.
-
-**Open.** 4 of 32 runs without mDNS still lose 0.02%, which is four frames of one page.
+A false verdict of a policer did the same in 4 of 32 runs. Without both, 52 of 52 runs keep all audio.

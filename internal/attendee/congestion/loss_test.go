@@ -27,3 +27,11 @@ func TestOnlyRepeatedHeavyLossIsAPolicer(t *testing.T) {
 		}
 	}
 }
+
+func TestPolicerLimitsTheDownlinkWithoutSuspicion(t *testing.T) {
+	const rate = 500_000
+	var downlink congestion.Downlink
+	if !downlink.NotePolicer(startTime, rate) || downlink.GetCapacity() != rate || downlink.IsSuspected(startTime) {
+		t.Errorf("the capacity is %d and IsSuspected is %t, expected %d and false", downlink.GetCapacity(), downlink.IsSuspected(startTime), rate)
+	}
+}

@@ -1,10 +1,16 @@
 package simulator_test
 
 import (
+	"maps"
+	"slices"
 	"testing"
+	"time"
 
+	"example.com/meshrelay/internal/attendee"
+	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/testbed/checker"
 	"example.com/meshrelay/internal/testbed/scenario"
+	"example.com/meshrelay/internal/testbed/simulator"
 )
 
 // newPolicedHomes returns 60 homes, of which the class subject has 3.
@@ -22,13 +28,32 @@ access_classes:
 
 func TestPolicedPagesUseTCPUntilPaddingPasses(t *testing.T) {
 	t.Parallel()
-	result := simulateWithoutViolation(t, newPolicedHomes(t, `browser_share: 100%
-duration: 36s
-events: [{at: 1s, action: degrade, select: {class: subject}, udp_rate: 700kbps, for: 15s}]`))
+	source := newPolicedHomes(t, `browser_share: 100%
+duration: 40s
+events: [{at: 1s, action: degrade, select: {class: subject}, udp_rate: 700kbps, for: 15s}]`)
+	options := newOptions(source)
+	// peerBytes holds, at these seconds of the measured time, what each page has received from its neighbors.
+	peerBytes := map[int][]int64{11: nil, 16: nil, 35: nil, 39: nil}
+	for _, second := range slices.Sorted(maps.Keys(peerBytes)) {
+		counts := make([]int64, len(options.Plan.Attendees))
+		peerBytes[second] = counts
+		options.Faults = append(options.Faults, simulator.Fault{At: source.Warmup + time.Duration(second)*time.Second, Apply: func(simulation *simulator.Simulation) {
+			for index := range counts {
+				simulation.GetNode(options.Plan.GetAttendeeHost(index)).PostTask(func(now clock.Instant, machine any) {
+					counts[index] = machine.(*attendee.Attendee).GetStatus(now).BytesFromPeers
+				})
+			}
+		}})
+	}
+	result := runSimulation(t, options).Result
+	checkNoViolations(t, result)
 	checkAtLeast(t, "main_on_time behind the policer", result.Classes["subject"].MainOnTime, 0.85)
-	// Three copies for 60 attendees are 5 points of egress.
-	policedShare, finalShare := getMean(result, 6, 16, getEgressShare), getMean(result, 32, 36, getEgressShare)
-	checkAtLeast(t, "the fall of egress_share after the policer", policedShare-finalShare, 0.035)
+	for index, page := range options.Plan.Attendees {
+		during, after := peerBytes[16][index]-peerBytes[11][index], peerBytes[39][index]-peerBytes[35][index]
+		if source.AccessClasses[page.Class].Name == "subject" && (during > 0 || after == 0) {
+			t.Errorf("page %d received %d bytes from neighbors behind the policer and %d after it, expected none and some", index, during, after)
+		}
+	}
 }
 
 func TestAgentsLeaveUDPThatPassesOnlyAFewPackets(t *testing.T) {

@@ -180,7 +180,7 @@ export class StatisticsPanel {
     /** @type {Parameters<typeof renderTiles>[0]} */
     const tiles = [
       regions.some((region) => this.#lacksAttendees(region, time))
-        ? { title: "Audience", value: { text: "Unknown", tone: "warning" }, detail: `${formatCount(total.attendee_count)} on the servers that answer` }
+        ? { title: "Audience", value: { text: formatCount(total.attendee_count), tone: "warning" }, detail: "Without those of a server that has just stopped" }
         : { title: "Audience", value: { text: formatCount(total.attendee_count) }, detail: `${formatCount(total.sharing_counts[0])} can share` },
       { title: "Server egress", value: { text: formatRate(total.egress_rate), tone: figures.describeCapUse(total).tone }, detail: figures.describeCap(total, this.control.session.cap_share) },
       { title: "Audio on time", value: figures.describeAudio(total), detail: `Of what was owed in the last 5 s${figures.formatSentDetail(total.whep_audio_sent)}` },

@@ -1,0 +1,84 @@
+# Control traffic that fits the floor
+
+Figures are simulated unless machines are named. `pause-during-move` ran with `--reverse-proxy --virtual-machines`: 4,050 pages, two failovers, and a pause of all servers from 16 to 17.5 s.
+
+## Problem
+
+A pause of 1.5 s cost 12 s of audio on machines (n-stalls1). Without credit a region has its floor, which is 750 B/s for each of 4,000 pages, 404 for each of 13,000, and never under 250.
+TCP's acknowledgments and handshakes cannot be refused, and a page that gets no `Status` fails over, which costs more. Together with STUN they took two thirds of the floor, so the seeds' video could not
+earn the next credit. The conserving mode was meant for this, but a cell announced it to each page by a `Status`, after the damage.
+
+**Invariant.** Without credit, TCP's own bytes, `Status` and the primary seeds' audio take at most half of the floor, at any size and after any fault.
+A report's timeline has the three for each second, and `TestUnrefusableEgressFitsHalfOfTheFloor` checks their sum.
+
+## What a page sent and caused
+
+For one page and second, on seed 7301. A packet counts under its first message. "Steady" is the 3 s before the first fault, and "after" the 4 s from 17 s.
+
+| | Steady, before | Steady, now | After, before | After, now |
+| --- | --- | --- | --- | --- |
+| **Packets to servers, in sessions** | 3.72 | 3.16 | 3.21 | 2.67 |
+| `Report` | 1.02 | 1.02 | 1.15 | 1.05 |
+| `Ping` alone | 0.34 | 0.16 | 0.61 | 0.36 |
+| `TrainPacket` | 1.51 | 1.43 | 0.59 | 0.28 |
+| `Demand` | 0.18 | 0.17 | 0.25 | 0.26 |
+| Requests for chunks and manifests | 0.18 | 0.18 | 0.35 | 0.52 |
+| `Signal` | 0.39 | 0.12 | 0.03 | 0.09 |
+| **Session handshakes and probes** | 0 | 0 | 0.16 | 0.03 |
+| **STUN requests** | 1.86 | 1.29 | 1.83 | 1.34 |
+| **Bytes of `Status`** | 184 | 62 | 135 | 70 |
+| **Bytes of TCP's acknowledgments** | 101 | 79 | 118 | 95 |
+| **Bytes of TCP's handshakes and retransmissions** | 35 | 39 | 67 | 43 |
+| **Bytes of STUN answers** | 108 | 75 | 37 | 42 |
+
+Three things were not expected.
+
+- Packet trains were the most frequent packet: up to 46,000 a second while the mesh was rebuilt, against 4,100 reports.
+- A dial of a backup sent its key confirmation six times, because a backup says nothing until the first ping. That was up to 11,900 packets a second after a failover, and TCP loses none.
+- Reports are cheap. One costs an acknowledgment of at most 52 bytes, a fifth of the smallest share of the floor.
+
+## Choice
+
+One number replaces the mode. A cell's **allowance** is its income for each member on TCP. The server signs the lowest of its cells in every manifest, in one byte, so a change costs no message.
+A page takes the floor's allowance as soon as manifests stop at its supplier too. Each kind of traffic has a cost and a share (`attendee/allowance.go`), from which its rate follows, as in RFC 3550, section 6.2.
+
+| Traffic | Rule | At 4,000 pages on the floor |
+| --- | --- | --- |
+| `Status` | On a change, and otherwise by the floor's allowance. The primary's signature on the manifests shows that it runs. | Every 4 s |
+| Pings to the backup | Half as often | Every 7 s |
+| Other packets | Batched beyond a quarter of the allowance. Seeds are exempt. | 3.6 a second |
+| A backup's dial, a move that needs a dial | A random turn within a twelfth of the allowance | Within 31 s |
+| Packet trains, further associations | Likewise | Within 41 s; none |
+| Requests, leases and faults | Under 3,400 B/s, none for what the supplier's supplier lacks too | |
+
+The allowance also falls when the cell has under 30% of idle processor time, and it doubles at most every 400 ms. In a small meeting even the floor's allowance is ample, so nothing changes there.
+Agents on UDP cause no egress that a server cannot refuse, and keep their `Status` each second.
+
+## Results
+
+`pause-during-move`, one run each. The figures are the second from which 90% was on time; the targets are 19 and 22.
+
+| Version | Seed | Audio | Main video |
+| --- | --- | --- | --- |
+| Before | 7301 | 25 | After 31 |
+| The allowance alone, two drafts | 7301 | 23 and 24 | 29, and after 27 |
+| With the primary audio path paid first | 8401 | 18 | 21 |
+
+So the allowance alone cuts TCP's bytes and `Status` after the pause by a third, and does not end the collapse: the second audio path then takes the room. Its parts were not measured apart,
+because a run costs 10 core-minutes and smaller regions do not collapse.
+
+## What failed, and what was left
+
+- **A ping in every tick.** The first version asked for a `Status` when the signer changed, and a growing cell made that ping optional again. 1,600 pages then sent 35,000 pings a second. Only the count by message type showed it.
+- **All further associations at once.** When the allowance passed the threshold, every link added its associations, and 1.4 MB of signals met the floor. The mode had released one member at a time. Each page now has a rank.
+- **A ramp in the page** was rejected on paper. A page whose own audio stalls briefly would stay on the floor's allowance for a second. The cell ramps instead.
+- **Rarer reports from leaves** were not built. The cap's rule accepts credit only 2 s after the delivery, so a report of every fourth second would have to count four times. That makes the cap statistical,
+  and the tracker, the directives and the census all take 1.5 s without a report as absence. It would save a quarter of a page's packets and up to 39 B/s, which the invariant does not need. The gain would be processor time.
+- **More time for a busy server that signs** ([patch](../patches/busy-signer.patch), not applied). A saturated cell answers late, and pages then dial others. The patch extends the timeout while that server's manifests arrive, and asks for
+  no padding while the allowance is scarce. On seed 8401, main video rose from 83.9% to 85.7% and `rescue_priority` fell from 6,469 to 2,459, but TCP's handshakes after a failover did not fall, and
+  `TestRegionWithManySeedsRecoversFromAPauseOfAllServers` failed narrowly (87.8% against 90%). Those handshakes, 2 to 3 MB in a second, are probably the whole group's dials of its next backup.
+  The next step is to pace them by the floor's allowance even with credit, while the old backup stays.
+- **Held reports stay.** They carry a failed cell's credit to the backup, which the allowance does not replace.
+- **The cell's health and the redial spread stay in `Status`.** A manifest is the server's, and both change seldom.
+- **One `ServerSelector`** was not built. `attendee/liveness.go` has the evidence on the primary that it would need.
+- **STUN keepalives** are refusable, and remain the largest control cost in a steady meeting. A browser sends them for each association, and a page cannot stop that.

@@ -75,11 +75,20 @@ func TestSplitRegionUsesOneFloorWhileItsFallbackRegionIsCutOff(t *testing.T) {
 func TestLastServerOfARegionKeepsManyPagesFromTheFallbackRegion(t *testing.T) {
 	t.Parallel()
 	bug := knownbug.ExpectFailure(t, "n-fallback2", `^attendees used the fallback region for (\d00ms|\d(\.\d)?s),`)
-	source := parseScenario(t, "browser_share: 100%\n"+regionTestSettings+fallbackRegions+"duration: 4s\nevents:"+formatServerEvents(0, 2, "at: 1s, action: pause_server"))
-	source.Regions[0].AttendeeCount, source.AccessClasses[0].Uplink = 700, 1e6 // No credit pays for the handshakes.
-	result := runSimulation(t, newOptions(source)).Result
-	if tickCount := result.Violations[checker.CrossRegionPeer.String()]; tickCount > 0 {
-		bug.Errorf("attendees used the fallback region for %v, expected never", time.Duration(tickCount)*tickDuration)
+	for seed, isMarked := range map[int]bool{1: false, 3: true, 4: true} { // Half of all seeds show the bug.
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			events := formatServerEvents(0, 2, "at: 1s, action: pause_server")
+			source := parseScenario(t, fmt.Sprintf("seed: %d\nbrowser_share: 100%%\n", seed)+regionTestSettings+fallbackRegions+"duration: 4s\nevents:"+events)
+			source.Regions[0].AttendeeCount, source.AccessClasses[0].Uplink = 700, 1e6 // No credit pays for the handshakes.
+			var reporter testing.TB = t
+			if isMarked {
+				reporter = bug.BindSubtest(t)
+			}
+			if tickCount := runSimulation(t, newOptions(source)).Result.Violations[checker.CrossRegionPeer.String()]; tickCount > 0 {
+				reporter.Errorf("attendees used the fallback region for %v, expected never", time.Duration(tickCount)*tickDuration)
+			}
+		})
 	}
 }
 

@@ -30,6 +30,8 @@ type homeSearch struct {
 	answerTime clock.Instant
 	// moveEnd is 0 until the move starts. Until moveEnd the attendee ignores the assignments of the fallback region.
 	moveEnd clock.Instant
+	// nextEvidence is the earliest time at which to return another manifest of those servers.
+	nextEvidence clock.Instant
 }
 
 func (attendee *Attendee) superviseHomeSearch() {
@@ -40,6 +42,7 @@ func (attendee *Attendee) superviseHomeSearch() {
 		*search = homeSearch{}
 		return
 	}
+	attendee.reportHomeManifest()
 	hasAudio := attendee.now.Sub(attendee.lastAudioTime) < homeConfirmationDelay
 	switch {
 	case search.startTime == 0:
@@ -55,6 +58,16 @@ func (attendee *Attendee) superviseHomeSearch() {
 	case attendee.now.Sub(search.probeTime) > streamDialTimeout:
 		attendee.closeUnusedStreams(search.endpoints)
 		search.endpoints = nil
+	}
+}
+
+// reportHomeManifest proves to the primary that the attendee's own region runs, if a neighbor has passed on one of its manifests.
+func (attendee *Attendee) reportHomeManifest() {
+	if search := &attendee.connection.homeSearch; attendee.now >= search.nextEvidence {
+		if encoded := attendee.mesh.FindHomeManifest(); encoded != nil {
+			search.nextEvidence = attendee.now.Add(homeConfirmationDelay)
+			attendee.sendToPrimary(wire.Manifest{Encoded: encoded})
+		}
 	}
 }
 

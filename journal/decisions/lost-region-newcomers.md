@@ -48,3 +48,12 @@ just before the next failure. None was kept.
 The wrong guess was that the attendees' choice of a server is at fault. They mostly know the right cell and cannot get a session there. The next step is in the queue:
 a server whose table names it as the primary needs the floor for handshakes before the members arrive. After that, a search on TCP could use the owner's HTTP check in place of its probes,
 which would end n-fallback2. That needs the model of those requests on sockets too, or a real loss there would wait for the long timeout.
+
+## Two regions on one floor
+
+While the link between a region and its fallback region is down, each takes the whole floor for the attendees that it has (X4). `TestNeighborsPassOnNoMutedAudioAfterALostNotice`
+met that on one seed after unrelated changes: 30 pages drew 10.4 MB in a window of 10.0, mostly for leases while their mesh came apart. The fallback region cannot tell a lost region from a lost link,
+but its attendees can, since their neighbors pass on that region's manifests. They now return one, which the cell verifies, and the account keeps half of the floor for a window.
+
+The highest window of ten seeds fell from 10.4 to 8.5 MB, and the next from 8.7 to 7.1. This narrows X4 and does not close it: the region's own servers still take their whole floor,
+and without a neighbor across the split there is no evidence.

@@ -65,3 +65,13 @@ func (mesh *Mesh) GetLastNeighborContact() (last clock.Instant) {
 	}
 	return last
 }
+
+// FindHomeManifest returns a signed manifest of the attendee's own region from the last playout delay, or nil.
+func (mesh *Mesh) FindHomeManifest() []byte {
+	for record := range mesh.store.IterateRecords(mesh.regionNow.Add(-mesh.playoutDelay), clock.Never) {
+		if !deployment.IsFallbackServer(record.SignerBase) && record.Encoded != nil {
+			return record.Encoded
+		}
+	}
+	return nil
+}

@@ -16,6 +16,9 @@ import (
 // maxAttendeeCount bounds a count in an announcement, so that sums cannot overflow.
 const maxAttendeeCount = 1 << 24
 
+// homeRunningFlag is Census.IsHomeRunning in the byte of announcement.floorUsePercent.
+const homeRunningFlag = 0x80
+
 // SiteSize is the number of attendees of one site.
 type SiteSize struct {
 	Site          SiteHash
@@ -28,6 +31,8 @@ type Census struct {
 	// LossyPathCount of them set wire.Ping.PrefersBackup. MeasuredPathCount adds the others that the server feeds.
 	// An announcement carries neither.
 	LossyPathCount, MeasuredPathCount int
+	// IsHomeRunning is true in the fallback region while attendees have proved that their own region signs manifests.
+	IsHomeRunning bool
 	// Allowance is a cell's. A sum has none.
 	Allowance manifest.Allowance
 	// LargestSites is sorted from the largest.
@@ -59,6 +64,7 @@ func sumCensuses(censuses []Census) (sum Census) {
 	siteCounts := map[SiteHash]int{}
 	for _, census := range censuses {
 		sum.AttendeeCount += census.AttendeeCount
+		sum.IsHomeRunning = sum.IsHomeRunning || census.IsHomeRunning
 		sum.LossyPathCount += census.LossyPathCount
 		sum.MeasuredPathCount += census.MeasuredPathCount
 		for _, size := range census.LargestSites {
@@ -86,7 +92,11 @@ type announcement struct {
 
 func (state *announcement) appendTo(buffer []byte) []byte {
 	buffer = binenc.AppendBool(binenc.AppendBool(buffer, state.isAvailable), state.isStable)
-	buffer = append(binenc.AppendBool(buffer, state.isLossy), byte(state.shardCount), state.floorUsePercent)
+	floorUse := state.floorUsePercent
+	if state.census.IsHomeRunning {
+		floorUse |= homeRunningFlag
+	}
+	buffer = append(binenc.AppendBool(buffer, state.isLossy), byte(state.shardCount), floorUse)
 	buffer = append(binary.AppendUvarint(buffer, uint64(state.census.AttendeeCount)), byte(len(state.census.LargestSites)))
 	for _, size := range state.census.LargestSites {
 		buffer = binary.AppendUvarint(binary.BigEndian.AppendUint32(buffer, uint32(size.Site)), uint64(size.AttendeeCount))
@@ -110,7 +120,8 @@ func parseAnnouncement(message []byte, region *deployment.Region, index int) (an
 	reader := binenc.NewReader(message)
 	readCount := func() int { return int(min(reader.ReadUvarint(), maxAttendeeCount)) }
 	state := announcement{isAvailable: reader.ReadBool(), isStable: reader.ReadBool(), isLossy: reader.ReadBool(), shardCount: int(reader.ReadUint8())}
-	state.floorUsePercent, state.census.AttendeeCount = reader.ReadUint8(), readCount()
+	floorUse := reader.ReadUint8()
+	state.floorUsePercent, state.census.IsHomeRunning, state.census.AttendeeCount = floorUse&^homeRunningFlag, floorUse&homeRunningFlag != 0, readCount()
 	for range reader.ReadUint8() {
 		state.census.LargestSites = append(state.census.LargestSites, SiteSize{Site: SiteHash(reader.ReadUint32()), AttendeeCount: readCount()})
 	}

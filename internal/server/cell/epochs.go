@@ -32,6 +32,7 @@ func (cell *Cell) handleReturnedManifest(attendee *client, body []byte) error {
 	if int(parsed.Signer) >= len(servers) {
 		return fmt.Errorf("returned manifest has signer %d, expected below %d", parsed.Signer, len(servers))
 	}
+	cell.assigner.checkHomeManifest(attendee, &parsed, message.Encoded)
 	parsed.Runs = slices.DeleteFunc(parsed.Runs, func(run manifest.Run) bool {
 		return !slices.ContainsFunc(cell.store.Tracks, func(track store.Track) bool {
 			return track.Stream.Speaker == run.Stream.Speaker && track.Stream.Epoch < run.Stream.Epoch

@@ -15,7 +15,7 @@ import (
 // A client may have one signature verified in evidenceInterval, after a burst of evidenceBurst.
 const evidenceInterval, evidenceBurst = time.Second, 4
 
-var errForgedManifest = errors.New("returned manifest has an invalid signature")
+var errForgedManifest = errors.New("returned manifest has no valid signature")
 
 // handleReturnedManifest takes an attendee's evidence that a speaker once had a higher epoch than the one that is published. Only
 // a server's signature counts, since each new epoch interrupts the speaker for everybody.
@@ -27,6 +27,9 @@ func (cell *Cell) handleReturnedManifest(attendee *client, body []byte) error {
 	}
 	if err != nil {
 		return err
+	}
+	if parsed.IsExcerpt {
+		return errForgedManifest
 	}
 	servers := cell.servers
 	if int(parsed.Signer) >= len(servers) {

@@ -16,7 +16,7 @@ const maxHomeManifestAge = 1500 * time.Millisecond
 func (assigner *assigner) checkHomeManifest(attendee *client, parsed *manifest.Manifest, encoded []byte) {
 	isCurrent := parsed.ClockID == assigner.region.ID && assigner.region.ToRegionTime(assigner.now).Sub(parsed.End).Abs() < maxHomeManifestAge
 	signer := &assigner.servers[parsed.Signer]
-	if !deployment.IsFallbackServer(assigner.config.Server.Index) || !isCurrent || parsed.IsExcerpt || signer.IsVacant ||
+	if !deployment.IsFallbackServer(assigner.config.Server.Index) || !isCurrent || signer.IsVacant ||
 		!attendee.evidenceLimiter.ConsumeTokens(assigner.now, evidenceInterval, evidenceBurst*evidenceInterval) {
 		return
 	}

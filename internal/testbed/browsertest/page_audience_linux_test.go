@@ -127,6 +127,8 @@ func (meeting *pageMeeting) addAudience(count int) {
 	for _, attendee := range meeting.attendees {
 		attendee.startRecording()
 		if attendee.isHidden {
+			// A hidden page decodes video only for picture-in-picture, and the figures are read from decoded frames.
+			attendee.execute(`Object.defineProperty(document, "pictureInPictureElement", {value: document.querySelector("#stage video")})`)
 			attendee.minimizeWindow()
 		}
 	}

@@ -52,7 +52,7 @@ The old test of a damaged spool expected 3 for lost chunks that their program ha
   - 11000515 gave a false 3. After the end, a speaker's disk was emptied and the program crashed 10 ms after its admission, so nothing dates that epoch. Accepting the loss ends it.
   - 11400167 gave 1 with every saved chunk. A speaker's disk was reverted, and a server lost the only copy of some acknowledged chunks. It was not examined further.
   - In 11400256 and 11401255 the checker expected frames from after the meeting's end. That check is corrected.
-- **Real processes.** Of 11 earlier reproduction cases about exports and backups, 10 are right. The other expects 0 after a crash on air with an empty spool, which now gives 3 by design.
+- **Real processes.** Of 18 earlier reproduction cases about exports and backups, 17 are right. The other expects 0 after a crash on air with an empty spool, which now gives 3 by design.
 - **Simulated.** The converter and 1b181d26 gave the same status for 363 exports and 1,571 backups of that release's servers.
 
 ## What went wrong on the way

@@ -67,6 +67,26 @@ Agents on UDP cause no egress that a server cannot refuse, and keep their `Statu
 So the allowance alone cuts TCP's bytes and `Status` after the pause by a third, and does not end the collapse: the second audio path then takes the room. Its parts were not measured apart,
 because a run costs 10 core-minutes and smaller regions do not collapse.
 
+On machines (`server-stalls`, 4,050 pages, 4 vCPUs for each server), the seconds from which audio and main video were at 90%, against targets of 23 and 26. Only one run was valid by the emulator's lag.
+
+| Version | Runs |
+| --- | --- |
+| Before | 36 and 43 behind a proxy; 34 and 46, and 40 and never, with TLS |
+| The allowance | 23 and 25 behind a proxy (valid); 29 and 38, and 23 and 26, with TLS |
+| With the primary audio path paid first, and leases from neighbors | 22 and 23 with TLS |
+
+After each failover the busiest cell is still about 90% busy for 10 s, on machines as in the simulator, mostly with the count of packets.
+
+**The invariant** is the highest share of the floor in any 5 s, behind a reverse proxy. The failover and the reload run with a cap of 1%, so that they have no credit.
+
+| Pages | Pause | Reload | Failover | Restart |
+| --- | --- | --- | --- | --- |
+| 500 | 3% | 15% | 12% | 34% |
+| 4,000 | 35% | 48% | **62%** | **86%** |
+
+It does not hold after a failover or a restart of 4,000 (n-control1), and 13,000 were not run. The runs were not split by cause. The likely one is handshakes: `RedialSpread` and `failoverDialCost` give them
+half of the floor by themselves, before any report or audio. A quarter would fit, and would double the time until the last page has a session. That trade-off has not been measured.
+
 ## What failed, and what was left
 
 - **A ping in every tick.** The first version asked for a `Status` when the signer changed, and a growing cell made that ping optional again. 1,600 pages then sent 35,000 pings a second. Only the count by message type showed it.

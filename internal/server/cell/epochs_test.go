@@ -51,7 +51,7 @@ func TestReturnedExcerptIsMalformed(t *testing.T) {
 	excerpt.Runs[0].Stream.Epoch++
 	clients[0].SendMessages(wire.Manifest{Encoded: manifest.AppendExcerpt(nil, &excerpt, media.MainChannel)})
 	meeting.RunFor(roundTrip)
-	if count := meeting.Servers[0].Cells[0].GetStatistics(0).Counters.MalformedMessages; count != 1 {
+	if count := meeting.Servers[0].Cells[0].GetStatistics(meeting.Now).MalformedMessages; count != 1 {
 		t.Errorf("the cell counted %d malformed messages, expected 1", count)
 	}
 }

@@ -83,6 +83,49 @@ Steal is the mean of the worst machine of pages, and of servers.
 
 Only the two runs of `server-stalls` have violations: 5 and 6 `audio_stall`.
 
+The run that is valid by both rules, from its `time.md`. Times are ms, and the joins are 160 a second into a cold region.
+
+| Phase | Limit | Half of the machines | Last | Typical request | Slowest 1% | Why the last was last |
+| --- | --- | --- | --- | --- | --- | --- |
+| Join to first audio | 65 | 5,239 | 6,159 | 982 | 5,423 | 8% steal time, against 1% |
+| Capture to arrival of audio | 109 | 267 | 272 | 196 | 268 | The same machine |
+| Capture to saved on two disks | 50 | 170 | 183 | 130 | 178 | Waiting for others |
+| Reading and verifying the recording | 284 | 194 | 965 | 194 | 965 | 34% steal time, against 2% |
+
+In the measured time the pages' machines computed for 44%, were in the kernel for 8%, waited for the host for 2% and were idle for 45%. The servers' had 6%, 16%, 10% and 68%.
+
+**100,000 pages at 2.5 Mbit/s do not fit with a margin yet.** At that bit rate a page took 7 ms a second while it had only 59% of its main video. At the load of the valid run that is 60 to 65 pages for each vCPU at best,
+or about 1,600 vCPUs, and the 29 servers take 232 more. That leaves a tenth to select from. The next step is a valid run at that bit rate with shared loops, and then one region of 13,000, whose workers each have 20 peers.
+
+## The pause of all servers
+
+`server-stalls` with 4 vCPUs for each server. "1b181d26" is that release's relay under this testbed. The others have the signed allowance for control traffic, and the later ones also pay the primary audio path first.
+"From" is the second of the measured time from which India's audio and main video stay at 90% or more; all servers pause from second 20 to 21.5. The target is 23 and 26.
+"Under 90%" counts the seconds of audio, and "control" is egress without media over delivered bytes, with TCP's own part. Servers logged at the debug level. Lags and steal are as above.
+
+| Seed | Relay | TLS | From | Under 90% | Audio, % | Main, % | Egress, % | Control, % | `audio_stall` | Steal, % | Lags | Valid |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 8324 | 1b181d26 | No | 36, 43 | 16 | 83.2 | 54.4 | 7.4 | 0.76, 0.23 | 5 | 12, 22 | 5, 14, 19, 41 | No |
+| 8324 | 1b181d26 | Yes | 34, 46 | 28 | 60.9 | 30.4 | 9.2 | 1.06, 0.34 | 8 | 10, 17 | 3, 26, 4, 12 | No |
+| 8324 | 6d051db6 | Yes | 29, 38 | 12 | 87.3 | 57.5 | 8.7 | 0.68, 0.21 | 0 | 10, 21 | 8, 36, 31, 72 | No |
+| 8324 | 6d051db6 | No | 23, 25 | 4 | 94.2 | 89.1 | 6.9 | 0.32, 0.10 | 0 | 16, 25 | 4, 10, 10, 29 | **Yes** |
+| 8341 | 6d051db6, profiled | Yes | 23, 26 | 6 | 94.7 | 83.9 | 7.4 | 0.45, 0.13 | 0 | 25, 17 | 4, 19, 25, 43 | No |
+| 8351 | 1b181d26 | Yes | 40, never | 28 | 73.1 | 31.8 | 9.7 | 1.17, 0.41 | 9 | 24, 14 | 5, 40, 18, 27 | No |
+| 8351 | 8b6a5279 | Yes | 22, 23 | 3 | 96.9 | 88.9 | 6.8 | 0.40, 0.11 | 0 | 28, 27 | 11, 28, 53, 56 | No |
+| 8351 | 8b6a5279, `egress.allocator` | Yes | 22, never | 5 | 95.0 | 54.9 | 9.1 | 0.78, 0.25 | 0 | 35, 19 | 10, 36, 63, 96 | No |
+| 8352 | 1b181d26 | Yes | 40, 47 | 25 | 79.1 | 36.8 | 8.7 | 0.97, 0.34 | 9 | 35, 24 | 3, 22, 10, 17 | No |
+| 8352 | 8b6a5279 | Yes | 24, 31 | 10 | 94.6 | 74.0 | 7.8 | 0.55, 0.16 | 0 | 16, 15 | 4, 19, 25, 33 | No |
+| 8352 | 8b6a5279, `egress.allocator` | Yes | 22, 39 | 4 | 96.0 | 70.2 | 7.9 | 0.51, 0.20 | 0 | 34, 20 | 21, 74, 97, 125 | No |
+
+The first five ran on cluster 3 with 72 pages for each vCPU, and the others in this order on cluster 4 with 63. Its hosts were busy: 18 of the 30 machines had over 10% steal time in some probe.
+A first series there was stopped before it began, to add machines. No run has another violation.
+
+- **1b181d26 collapses in every run,** with and without TLS. Afterwards India's servers send 1.5 to 3.5 MB/s for 10 s, of which 1.2 to 2 are control and 0.5 TCP's own, while the busiest cell is 20% to 40% busy. It waits for the budget.
+- **The redesign has no `audio_stall`, but meets the target only in some runs.** With `egress.allocator`, audio returns as early and main video later: in the first such run the servers sent only 1.2 to 2.5 MB/s until second 25.
+- **The processor is the second limit.** Each pause of 0.9 s starts a storm in which the busiest cell is 85% to 97% busy for about 10 s, against 25% before, and control takes 4 to 12 MB/s. Its loop then spends 25% on writes, 20% on reads,
+  18% on handling packets, 12% on `accountStreams` and 12% on the feed. The tracker is not the cost; the number of packets is.
+- **Nearly all runs are invalid,** by steal time and because the storms fill the servers' 4 vCPUs, which they share with the proxies and the tunnel. Audio returns earlier in every run of the redesign than in any of 1b181d26, but the target is not confirmed.
+
 ## The probe
 
 `bench probe` loads every vCPU half of each millisecond. Its **speed** is stable: it ranged from 0.16 to 0.51 among machines and mostly repeated within 15%. A worker's cost follows about its square root, which is the weight.

@@ -74,3 +74,8 @@ A program that no server has heard, and that left no file on the computer which 
 
 `EndTimestamp` is the input's end: while an encoder is behind, it is the source time of the last converted frame. A record also carries [revisions of source times](../bugs/n-input4-queue-from-before-the-connection.md#revising-the-times-at-the-export),
 so a complete export has them. Media ahead of the clock still waits outside the spool (n-dating11), and a paused video can still lack its picture with exit status 0 (n-input7).
+
+## A check that the new rule had removed
+
+A restart that discards its intact spool used to fail the campaign, in 3 of 40 seeds, because the export was not complete. Once a crash on air always gave 3, none of those 40 failed.
+`liveness_resend` now requires those chunks to be saved, and finds the same three. Its first version failed 4 of 237 seeds without a bug: three by a deletion, and one by a pause just before the crash.

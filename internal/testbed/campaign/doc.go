@@ -46,6 +46,8 @@
 //   - liveness_main, liveness_thumbnails: Every region where the cap does not bind has 60% on time.
 //   - liveness_saving: saved_share is 99.9% in every region.
 //   - liveness_backlog: Every speaker whose program never stopped has saved all its chunks, unless it was removed.
+//   - liveness_resend: A program that starts after a crash saves every chunk that an intact spool had for half a second,
+//     unless the speaker was removed, was paused or had a slow or full disk, or the recording was deleted.
 //   - liveness_commands: By 24 s, every command is complete or lost on all servers, and the speakers are on air again.
 //
 // An attendee whose video has failed stays at a lower quality for 20 s or more, on purpose. So if only main video or

@@ -59,6 +59,11 @@ var plantedBugs = []plantedBug{
 		replacement: "return Crash, false",
 	},
 	{
+		name: "discarding the spool at a restart", file: "recording/spool/files.go", expectedProblem: "liveness_resend",
+		original:    "range contents.Chunks {",
+		replacement: "range contents.Chunks[:0] {",
+	},
+	{
 		name: "never sealing", file: "recording/store/seal.go", expectedProblem: "wrong_export_status",
 		original:    "now >= savedTime",
 		replacement: "false",

@@ -44,7 +44,7 @@ type Problem struct {
 func listProblemKinds() []string {
 	kinds := []string{
 		"error", "liveness_audio", "liveness_picture", "liveness_main", "liveness_thumbnails", "liveness_saving", "liveness_backlog",
-		"liveness_commands",
+		"liveness_resend", "liveness_commands",
 	}
 	for violation := range checker.Violation(checker.ViolationCount) {
 		kinds = append(kinds, violation.String())
@@ -210,6 +210,12 @@ func (trial *Trial) checkLiveness(verdict *Verdict) {
 		hasStopped := trial.hasFault(func(fault Fault) bool { return fault.Host == host && fault.Kind.stopsProgram() })
 		if unsavedCount > 0 && !hasStopped && !trial.isRemoved(host) {
 			verdict.addProblem("liveness_backlog", "%s never saved %d chunks, expected 0", describeHost(trial.Plan, host), unsavedCount)
+		}
+		hasLateWrites := trial.hasFault(func(fault Fault) bool {
+			return fault.Host == host && slices.Contains([]Kind{SlowDisk, FullDisk, Pause}, fault.Kind)
+		})
+		if count := result.AbandonedChunkCounts[speaker]; count > 0 && !hasLateWrites && !trial.isRemoved(host) {
+			verdict.addProblem("liveness_resend", "%s never saved %d chunks that its spool had at a crash, expected 0", describeHost(trial.Plan, host), count)
 		}
 	}
 }

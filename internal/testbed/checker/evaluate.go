@@ -63,6 +63,7 @@ func (meeting *Meeting) Evaluate(summary *Summary) *Result {
 		Regions: map[string]Figures{}, Classes: map[string]Figures{}, ExportExemptions: evaluation.exemptionCounts,
 		Total: total.computeFigures(), TotalTimeline: total.buildTimeline("total"), Backbone: evaluation.checkBackbone(),
 		UnsavedChunkCounts: evaluation.countUnsavedChunks(), SpeakerBytes: summary.SpeakerBytes, EmulatorLagP99: summary.EmulatorLag.getPercentile(0.99),
+		AbandonedChunkCounts: evaluation.countAbandonedChunks(),
 	}
 	result.UnservedClasses = evaluation.listUnservedClasses()
 	if len(result.UnservedClasses) == 0 {

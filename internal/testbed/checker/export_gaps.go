@@ -12,6 +12,9 @@ import (
 // closingDelay bounds the time from a command's completion until a speaker's disk has a record that ends after it, also while offline.
 const closingDelay = 1500 * time.Millisecond
 
+// spoolDelay bounds the time from a frame's capture until a working disk has it. It is five times spool.WriteInterval.
+const spoolDelay = 500 * time.Millisecond
+
 // speakerCrash lasts from the kill of a program until the next start on its computer, or plan.Never.
 type speakerCrash struct {
 	Period
@@ -48,6 +51,28 @@ func (evaluation *evaluation) hasCrashedOnAir(awaited media.StreamID) bool {
 		}
 	}
 	return false
+}
+
+// countAbandonedChunks returns Result.AbandonedChunkCounts.
+func (evaluation *evaluation) countAbandonedChunks() []int64 {
+	crashes, counts := evaluation.summary.SpeakerCrashes, make([]int64, len(evaluation.meeting.phases))
+	for stream, log := range evaluation.summary.iterateRecordedLogs() {
+		index := slices.IndexFunc(crashes, func(crash speakerCrash) bool {
+			return crash.Speaker == stream.Speaker && crash.Computer == log.Computer && crash.Start >= log.StartTime
+		})
+		if index < 0 || crashes[index].End == plan.Never || log.HasLostSpool || log.IsProvisional {
+			continue
+		}
+		for _, frame := range log.Frames {
+			captureTime := evaluation.meeting.getCaptureTime(stream.Speaker, stream.Kind, frame.Index)
+			for _, chunk := range log.getChunks(frame) {
+				if !chunk.IsSaved && max(captureTime, log.StartTime)+spoolDelay < crashes[index].Start && !evaluation.isDeletable(captureTime) {
+					counts[stream.Speaker-1]++
+				}
+			}
+		}
+	}
+	return counts
 }
 
 // canBeOnAir reports whether some time of period has no restriction that the speaker's record must show.

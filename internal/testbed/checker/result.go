@@ -197,7 +197,9 @@ type Result struct {
 	// UnsavedChunkCounts has, for each speaker, the chunks that it numbered before the end of the measured
 	// time and never counted as saved.
 	UnsavedChunkCounts []int64 `json:"unsaved_chunk_counts"`
-	EmulatorLagP99     Figure  `json:"emulator_lag_p99_ms"`
+	// AbandonedChunkCounts has those of them that were in an intact spool at a crash, after which the program started again.
+	AbandonedChunkCounts []int64 `json:"-"`
+	EmulatorLagP99       Figure  `json:"emulator_lag_p99_ms"`
 }
 
 // CountViolations returns the sum of all violation counts.

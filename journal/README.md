@@ -9,6 +9,7 @@ Each file of `decisions/` gives one problem, the options that were tried with th
 - [A speaker says when it sheds](decisions/announced-shedding.md)
 - [When an attendee asks its server](decisions/asking-servers.md)
 - [Those who play keep their audio while thousands who cannot share join](decisions/audio-before-newcomers.md)
+- [Audio from any neighbor](decisions/audio-leases.md)
 - [Narrow and missing links between regions](decisions/backbone-congestion.md)
 - [Backbone: parity, resends and failover](decisions/backbone-parity.md)
 - [The baseline: one request per chunk](decisions/baseline.md)
@@ -72,6 +73,7 @@ Each file of `decisions/` gives one problem, the options that were tried with th
 - [Subjects, lists of people and verified addresses](decisions/people-lists.md)
 - [The bit rate that the mesh is planned for](decisions/planned-bitrate.md)
 - [Networks that police UDP](decisions/policed-udp.md)
+- [Policers below the rate of video](decisions/policers-below-video-rate.md)
 - [An encoder that directly follows another gets its own epoch](decisions/publisher-epochs.md)
 - [Pulling ahead, and who decides the topology](decisions/pull-ahead.md)
 - [What a raised cap counts on](decisions/raising-the-cap.md)
@@ -95,6 +97,7 @@ Each file of `decisions/` gives one problem, the options that were tried with th
 - [One shallow mesh for the pages and agents of a site](decisions/sites-of-pages.md)
 - [The picture on uplinks of 1 Mbit/s](decisions/slow-uplinks.md)
 - [The testbed on real sockets](decisions/socket-testbed.md)
+- [A stall is not congestion](decisions/stalls-and-congestion.md)
 - [What makes a run on sockets valid](decisions/testbed-lag.md)
 - [The sockets driver](decisions/sockets-driver.md)
 - [Speaker IDs](decisions/speaker-ids.md)

@@ -1,6 +1,6 @@
 # n-golive1: a large region stalls at Go live on machines that stall
 
-**Open.** Found by two runs of `all-browsers` with 40,000 pages on real machines; [the measurement](../measurements/where-the-time-goes.md) has the figures.
+**Fixed in simulation by [audio leases](../decisions/audio-leases.md), and open until the run on machines is repeated.** Found by two runs of `all-browsers` with 40,000 pages on real machines; [the measurement](../measurements/where-the-time-goes.md) has the figures.
 
 **How it showed.** North America, with 13,000 waiting pages, played 26% to 52% of its audio for 7 s after Go live, and under 90% for 10 s. In the other run Europe was under 90% for 10 s in mid-meeting,
 with 39% steal time on one server's machine. Both runs are invalid. Without stalls, the simulator has no violation on the first of these seeds.
@@ -18,6 +18,6 @@ with 39% steal time on one server's machine. Both runs are invalid. Without stal
 So the guess was wrong: earlier stalls do not spoil the mesh. Each stalled relay interrupts its subtree, and three hops that each run 85% of the time deliver 61%.
 
 **Why servers cannot make up for it.** The missing 45% of 1,040 cost 3.9 MB/s at 8.3 kB/s each, and the floor is 2.26. Audio that is played earns 1.4 kB/s, so credit must come from video, which the same stalls break
-at every frame. With 13,000 pages the floor of 5.25 MB/s rescues 5%. No fix was attempted: it would need second paths for audio that cost no egress.
+at every frame. With 13,000 pages the floor of 5.25 MB/s rescues 5%. So the second paths for audio must cost no egress.
 
-**Test.** `TestRunningPagesHaveAudioWhileOthersStallAtGoLive` is marked. It has 83%, and 100% without the stalls.
+**Test.** `TestRunningPagesHaveAudioWhileOthersStallAtGoLive` had 83%, and now passes its limit of 90%.

@@ -19,6 +19,8 @@ A [paced limit for the site](../decisions/site-line.md#one-limit-for-the-site) e
 **Test.** `TestOfficeOfNineHundredOnANarrowLineOutlastsItsRelays` and `TestOfficeWhoseLineBarelyFitsOneCopyOutlastsAFailover`.
 `TestVideoThatReturnsToANarrowOfficeCostsNoAudio` covers the limit. `TestLargeOfficeOnANarrowLineKeepsItsAudioWhenItsRelaysLeave` is marked.
 
+**Leases.** With [audio from neighbors](../decisions/audio-leases.md), the marked case has 97.5% of its audio over five seeds, instead of 91.1%.
+
 **Cost.** One byte in `Status`. For 10 s after a site's link was full, a member whose supplier fails has no rescue until it gets another.
 
 **Other seeds.** On seeds 1 to 6 of `narrow_office.yaml`, the region has 95.0% to 99.9% of its audio, without a violation. On seed 2 the worst second has only 63%.

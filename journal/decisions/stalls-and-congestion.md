@@ -1,0 +1,93 @@
+# A stall is not congestion
+
+The reference scenarios have links that never stall. With a stall of 200 ms twice a minute, the office of 630 in `office-wifi` had 12% to 86% of its main video,
+although its line carries 60 copies. Several estimators took a stall for a narrow link, and kept the verdict for a minute.
+
+**Rule.** A verdict on a shared link needs evidence from a share of its users. A node's own stall is no evidence about its link. A limit ends when a probe passes.
+
+All figures are simulated. [Policers](policers-below-video-rate.md) and [audio leases](audio-leases.md) have the other halves.
+
+## The office
+
+The first five rows are prototypes on 1b181d26, with seeds 1 to 3.
+
+| Estimator | Error | Correction | Office's main video, % |
+| --- | --- | --- | --- |
+| | | None | 12, 86, 16 |
+| The site's loss debt | One stalled laptop repeated 57 to 176 requests in a second, and 50 marked the line as full. | A member adds at most its share, so an eighth must lose messages. | Alone: 22, 90, 89 |
+| The entry's position | A remote relay added up to 115 ms to every hop in the LAN. | The server supplies an entry for 30 or more. | Alone: 53, 94, 75 |
+| A silent supplier | It was replaced after 190 ms, and its link closed before the next one opened. | It is reported after 380 ms, and kept until another delivers. | Alone: 22, 42, 27 |
+| | | These three | 94, 95, 95 |
+| | | The same as built, seeds 11 and 12 | 94.1, 93.3 |
+| The depth | A member inherited the stalls of about six ancestors. | Further entries for a depth of four. | 96.2, 96.6 |
+| The trees of a new entry | Its video stayed under its former supplier, up to 11 hops deep. | Video follows the audio's entry. | 97.1, 97.8 |
+
+Ignoring all loss gave 46% and 30 copies, and filtering spurious repeats 38%.
+
+**Each further copy needs a probe.** A depth of four without one cost the narrow office of `narrow_office_departures` a point of audio and six of picture.
+So two members receive padding at once for each copy, at most four in a round, and congestion withdraws the proof. One member could not test more than one copy,
+since its share of padding is one stream. The same round ends the verdict of congestion, which had lasted a minute. That change was not measured alone.
+
+The loss of an entry on UDP still counts in full while the line is untested: on a narrow line, its video is the only sample. Once probes have passed, it counts as one member's.
+
+## An attendee's own downlink
+
+| Taken for a narrow downlink | Correction | Gain |
+| --- | --- | --- |
+| The backlog after a stall of the process | Nothing counts for a second, unless stalls come more often than that. Those may be caused by the video, and must still lower the level. | Prototype: `stalls-laptops` 98.6% to 99.0% of main video |
+| The server's late audio, while the LAN's supplier is silent | That delay is the site's. Half of an office fell to thumbnails when its relay failed. | 74% to 80% of main video over the next 10 s, ten seeds |
+| The backlog of a new supplier on a LAN | It is ignored for a second. Pages had asked for no lost manifest for 450 ms. | With [fewer false policers](policers-below-video-rate.md#false-verdicts): 16 to 6 of 72 runs outside their tests' limits |
+| Late chunks from a supplier on the LAN | They lower no level, unless the own link, the processor or the site's link is known to be overloaded. | `policed-udp`: 84, 87, 89% to 87, 89, 91% in the office |
+
+Leasing audio from neighbors for an entry whose TCP connection stalls changed nothing: such an entry has no independent neighbor.
+Its connection stalled because the six children of a failed office relay each asked for video. A standby for the relay ended that, in 8 of 8 runs against 4.
+
+## Results
+
+Seeds 201 to 203, which nothing was tuned on.
+
+| Scenario | Figure | Target | 1b181d26 | Now |
+| --- | --- | --- | --- | --- |
+| `office-wifi` | Office's main video | 96% | 12% to 86% | 97.9, 97.5, 98.6% |
+| | Its audio; egress | 99.9%; 5% | | At least 99.96%; at most 3.6% |
+| `policed-udp` | Office's main video | 85% | 17% to 46% | 94.9, 86.9, 92.9% |
+| | Visitors' | 85% | 2% to 4% | 89.3, 91.7, 91.7% |
+| | Homes' | 97% | | At least 99.9% |
+| `starved-udp` | Longest audio gap | 3.5 s | 23 to 30 s | 2.4, 2.6, 2.4 s |
+| `full-office-relay` | Longest audio gap | 3.5 s | Up to 11.5 s | 0.06, 0.04, 2.6 s |
+| | Office's main video | 93% | 63% on its own seed | **89.8, 92.0, 84.8%** |
+| `stalls-go-live` | Collateral audio loss from 10 s on | 1% | 32% | 0.02, **2.9**, 0.10% |
+| `stalls-laptops`, two seeds | Main video | 99.2% | 98.7% on the first | **97.5, 99.1%** |
+| | Collateral audio loss | 0.002% | 0.031% on the first | **0.031, 0.025%** |
+| `stalls-cluster`, one seed | Main video | 95% | 88.5% | **87.4%** |
+
+Real congestion, at reduced scale, on seeds 21 and 22:
+
+| Scenario | Figure | 1b181d26 | Now |
+| --- | --- | --- | --- |
+| `deep-cascade`, 300 | Picture; audio | 81, 80%; 99.4, 99.0% | 90, 90%; 99.7, 99.7% |
+| `congestion-cascade-browsers`, 390 | Main video | 99.50, 99.57% | 99.58, 99.47% |
+| `not-a-lan-browsers`, 300 | Main video; audio | 94.7, 93.7%; 100, 99.998% | 94.6, 93.9%; 99.97, 99.998% |
+| `locked-offices`, 480 | Main video | 100, 100% | 99.63, 99.98% |
+
+The two worse figures are single events: one page on 900 kbit/s had a gap of 3.4 s, and a part of the campus lost video for 3 s. Neither was traced. A healthy campus of 240 does have about
+two false verdicts of a policed path each second. Each paces one member until its next probe passes. Requiring 8 lost packets instead of 4 would remove 61% of them, and a third of the true ones; it was not tried.
+
+## What limits the rest
+
+**Go live.** `stalls-cluster` has 25% of its main video in the first two seconds, and 97.4% from 9 s on. In the worse run of `stalls-laptops`, one cell steps down to thumbnails at Go live for 3 s,
+and from 8 s on the run has 99.1% and a collateral loss of 0.0005%. Both wait for credit, and no estimator of a link is involved.
+
+**A page's own stall.** 15% of the pages stop for 3% of the time, and then wait for a key frame. That is the other 0.9% of `stalls-laptops`. Removing it needs the missed chunks fetched and decoded without being shown.
+
+**`full-office-relay`.** The relay supplies about 200 of 300 pages. The others hang below a dozen agents on Wi-Fi, in chains up to nine hops deep, whose uplinks lose packets at key frames.
+The prototype had 93% to 95% on the scenario's own seed; the code that was closest to it had 89, 84 and 94% on three others. The remedy for an operator is a second relay.
+
+**An office of 4,200** (`office-4200`) fails: 25% of the main video and 97.5% of the audio in the 20 s after Go live. One of 1,400 in a single cell has 97.4%.
+Two cells had 1,900 members each, and an allowance of little more than one copy while the meeting waited. So the tracker had merged their entries into one, by hanging whole subtrees below leaves.
+A tenth to three quarters of the members were then over ten hops deep, where a balanced tree needs seven. Their video was late and earned no credit, so further entries came only after 4 s, and 83% of the video after 13 s.
+A pause of 4% of the members then took nearly all of it again; that was not traced. The next steps are to rebalance a merged subtree instead of attaching it whole, and to rank a large site's further entries as the seeds that they are.
+With joins at 400 a second, an earlier build also marked one cell's site as congested during the start, which is what the probes now end.
+
+**Three in ten without UDP** (`no-udp`, 600). The cap limits it. Main video for them would be 35% egress. The others keep 100% of their audio and main video, and they get 99.8% of the picture, 78% of the thumbnails
+and 3% of main video, at 17.5% egress. Their audio is 98.4%; in the run that was examined, all of the loss was in the first second after Go live. By arithmetic, the whole cap would buy main video for a third of them. The plan leaves that for key frames and rescues.

@@ -165,7 +165,7 @@ func TestIsolatedStallsOfTheProcessDoNotLowerTheLevel(t *testing.T) {
 	attendees := meeting.StartAttendees(1)
 	meeting.WaitForMainVideo(attendees)
 	for stallIndex := range stallCount {
-		attendees[0].Host.PauseFor(700 * time.Millisecond)
+		attendees[0].PauseFor(700 * time.Millisecond)
 		meeting.RunFor(700 * time.Millisecond)
 		delayInboundPackets(meeting, attendees[0].Host) // The transport's backlog.
 		if meeting.RunFor(2 * time.Second); attendees[0].IsQualityReduced {

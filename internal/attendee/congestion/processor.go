@@ -14,7 +14,7 @@ const (
 	stallDecayDivisor = 10
 	overloadStallSum  = 80 * time.Millisecond
 	maxStallSum       = 250 * time.Millisecond
-	// After a stall of overloadStallSum, the suppliers' transports deliver their backlog for up to StallRecovery.
+	// StallRecovery is how long the suppliers' transports may take to deliver their backlog after a stall of overloadStallSum.
 	StallRecovery = time.Second
 	// A stall is isolated unless the recoveries of those before it add up to maxRecoveryDebt. More frequent ones may be caused by the video.
 	maxRecoveryDebt = 4 * StallRecovery

@@ -173,7 +173,7 @@ func TestOfficeWithoutOutsideUDPKeepsAllAudioWhenItsRelayIsLost(t *testing.T) {
 	for _, testCase := range []struct {
 		seed       uint64
 		relayCount int
-	}{{2, 1}, {22, 1}, {7, 2}, {15, 2}} {
+	}{{2, 1}, {22, 1}, {7, 2}, {15, 2}, {2, 2}, {6, 2}} {
 		t.Run(fmt.Sprintf("%+v", testCase), func(t *testing.T) {
 			t.Parallel()
 			source := loadRelayedOffice(t, scenario.NATUDPBlocked, testCase.relayCount > 1, testCase.relayCount)

@@ -17,4 +17,4 @@ most thumbnail frames are one chunk, whose loss only the next frame shows, 67 ms
 
 **How it showed.** Other packet sizes moved that seed's loss to the last chunk of a main frame. The next frame showed the gap 35 ms later, and the frame was announced after 287 ms.
 
-**Fix.** All video has parity from a one-way delay of 67 ms, with the thumbnails' reserve. **Cost.** More of the same budget is used on links of 67 to 77 ms; that was not measured.
+**Fix.** All video has parity from a one-way delay of 67 ms, with the thumbnails' reserve. **Cost.** In one simulation of `all-hands` at scale 0.01, parity and resends from Europe to India rose from 5.7% to 7.5% of the first copies. The other links did not change, and the highest has 9.9%.

@@ -84,9 +84,11 @@ and from 8 s on the run has 99.1% and a collateral loss of 0.0005%. Both wait fo
 The prototype had 93% to 95% on the scenario's own seed; the code that was closest to it had 89, 84 and 94% on three others. The remedy for an operator is a second relay.
 
 **An office of 4,200** (`office-4200`) fails: 25% of the main video and 97.5% of the audio in the 20 s after Go live. One of 1,400 in a single cell has 97.4%.
-Two cells had 1,900 members each, and an allowance of little more than one copy while the meeting waited. So the tracker had merged their entries into one, by hanging whole subtrees below leaves.
+Two cells had 1,900 members each, and at Go live their allowance fell to little more than one copy. So the tracker merged about 15 entries into one, by hanging whole subtrees below leaves.
 A tenth to three quarters of the members were then over ten hops deep, where a balanced tree needs seven. Their video was late and earned no credit, so further entries came only after 4 s, and 83% of the video after 13 s.
-A pause of 4% of the members then took nearly all of it again; that was not traced. The next steps are to rebalance a merged subtree instead of attaching it whole, and to rank a large site's further entries as the seeds that they are.
+A pause of 4% of the members then took nearly all of it again; that was not traced.
+Refusing further copies of the audio alone while the server is busy did not help: the trees were as deep, and one cell's site split. That run was stopped early.
+The next steps are to rebalance a merged subtree instead of attaching it whole, and to rank a large site's further entries as the seeds that they are.
 With joins at 400 a second, an earlier build also marked one cell's site as congested during the start, which is what the probes now end.
 
 **Three in ten without UDP** (`no-udp`, 600). The cap limits it. Main video for them would be 35% egress. The others keep 100% of their audio and main video, and they get 99.8% of the picture, 78% of the thumbnails

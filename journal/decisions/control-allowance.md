@@ -64,7 +64,8 @@ Agents on UDP cause no egress that a server cannot refuse, and keep their `Statu
 | The allowance alone, two drafts | 7301 | 23 and 24 | 29, and after 27 |
 | With the primary audio path paid first | 8401 | 18 | 21 |
 
-So the allowance alone cuts TCP's bytes and `Status` after the pause by a third, and does not end the collapse: the second audio path then takes the room. Its parts were not measured apart,
+The last row is one seed, and a smaller test of the same fault passes or fails with unrelated changes, so n-stalls1 stays open.
+The allowance alone cuts TCP's bytes and `Status` after the pause by a third, and does not end the collapse: the second audio path then takes the room. Its parts were not measured apart,
 because a run costs 10 core-minutes and smaller regions do not collapse.
 
 On machines (`server-stalls`, 4,050 pages, 4 vCPUs for each server), the seconds from which audio and main video were at 90%, against targets of 23 and 26. Only one run was valid by the emulator's lag.
@@ -86,6 +87,9 @@ After each failover the busiest cell is still about 90% busy for 10 s, on machin
 
 It does not hold after a failover or a restart of 4,000 (n-control1), and 13,000 were not run. The runs were not split by cause. The likely one is handshakes: `RedialSpread` and `failoverDialCost` give them
 half of the floor by themselves, before any report or audio. A quarter would fit, and would double the time until the last page has a session. That trade-off has not been measured.
+
+**The main job.** `all-browsers --scale 0.2 --seed 8402` on 4f699e0f has 8,004 pages, and took 70 core-minutes. It has no violation, 99.999% of the audio, 99.98% of main video and 99.78% good sessions.
+It misses two of 14 targets: egress is 7.04% against 7%, and `mesh_egress_share` 1.23% against 1%. Control is 0.17 points of that egress and TCP's own bytes 0.05, so the pages that only servers can feed (5.98) decide the first.
 
 ## What failed, and what was left
 

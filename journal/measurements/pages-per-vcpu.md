@@ -15,7 +15,7 @@ show what the stalls of virtual machines and the tunnel between them cost.
 1. **84 pages for each vCPU** of the pages' machines, at 1.2 Mbit/s. Two of seven such runs of the steady meeting were valid by [today's rule](../decisions/testbed-lag.md), and one of them also by the earlier one:
    its p99 lag in real time was 6 ms, and the other's 16 ms. Machines are then half idle. What spoils a run is steal time that a probe does not foresee. 101 and 127 pages were invalid, and so were 63 at 2.5 Mbit/s,
    all before the threads shared their loops.
-2. See [the pause of all servers](#the-pause-of-all-servers).
+2. **1b181d26 still collapses,** in five of six runs. The redesign loses 3 to 10 s of audio where that release loses 8 to 28 s on the same machines, and its main video is often still late. [The runs](#the-pause-of-all-servers) are nearly all invalid.
 
 The machines are virtual, with AMD EPYC processors. Their network is a user-space tunnel on the same vCPUs, with an MTU of 60,000 and a round trip of 2 ms. Their speed varies between runs, and by up to a factor of 2 between machines.
 
@@ -116,15 +116,22 @@ or about 1,600 vCPUs, and the 29 servers take 232 more. That leaves a tenth to s
 | 8352 | 1b181d26 | Yes | 40, 47 | 25 | 79.1 | 36.8 | 8.7 | 0.97, 0.34 | 9 | 35, 24 | 3, 22, 10, 17 | No |
 | 8352 | 8b6a5279 | Yes | 24, 31 | 10 | 94.6 | 74.0 | 7.8 | 0.55, 0.16 | 0 | 16, 15 | 4, 19, 25, 33 | No |
 | 8352 | 8b6a5279, `egress.allocator` | Yes | 22, 39 | 4 | 96.0 | 70.2 | 7.9 | 0.51, 0.20 | 0 | 34, 20 | 21, 74, 97, 125 | No |
+| 8353 | 7c5e39b1 | Yes | 22, 24 | 3 | 97.0 | 88.6 | 6.9 | 0.39, 0.11 | 0 | 26, 28 | 5, 19, 26, 38 | No |
+| 8353 | 1b181d26 | Yes | 23, 34 | 8 | 93.6 | 72.3 | 9.1 | 0.61, 0.22 | 0 | 25, 13 | 8, 37, 47, 68 | No |
+| 8353 | 7c5e39b1, `egress.allocator` | Yes | 22, 31 | 4 | 96.1 | 71.3 | 8.1 | 0.55, 0.16 | 0 | 17, 13 | 3, 12, 8, 17 | No |
+| 8354 | 7c5e39b1 | Yes | 22, 48 | 3 | 96.4 | 79.2 | 8.1 | 0.52, 0.16 | 0 | 36, 13 | 11, 92, 90, 125 | No |
+| 8354 | 1b181d26 | Yes | 36, 47 | 19 | 82.4 | 41.3 | 10.0 | 1.00, 0.34 | 5 | 31, 13 | 18, 472, 131, 330 | No |
+| 8355 | 7c5e39b1 | Yes | 22, 37 | 4 | 94.7 | 65.7 | 8.1 | 0.57, 0.19 | 0 | 23, 35 | 8, 41, 31, 44 | No |
 
 The first five ran on cluster 3 with 72 pages for each vCPU, and the others in this order on cluster 4 with 63. Its hosts were busy: 18 of the 30 machines had over 10% steal time in some probe.
-A first series there was stopped before it began, to add machines. No run has another violation.
+A first series there was stopped before it began, to add machines, and we selected the machines again before seed 8353. No run has another violation. The four clusters took 148 core-hours.
 
-- **1b181d26 collapses in every run,** with and without TLS. Afterwards India's servers send 1.5 to 3.5 MB/s for 10 s, of which 1.2 to 2 are control and 0.5 TCP's own, while the busiest cell is 20% to 40% busy. It waits for the budget.
-- **The redesign has no `audio_stall`, but meets the target only in some runs.** With `egress.allocator`, audio returns as early and main video later: in the first such run the servers sent only 1.2 to 2.5 MB/s until second 25.
+- **1b181d26 collapses in five of six runs,** with and without TLS. In the two that we traced, afterwards India's servers send 1.5 to 3.5 MB/s for 10 s, of which 1.2 to 2 are control and 0.5 TCP's own, while the busiest cell is 20% to 40% busy. It waits for the budget.
+- **The redesign has no `audio_stall` in eleven runs.** Of the five on cluster 4 with default settings, four meet the target for audio and two also that for main video. In one other, main video was back at second 24 and fell again.
+  With `egress.allocator`, audio is back at second 22 in all three runs, and main video later than by default on each seed: in the first the servers sent only 1.2 to 2.5 MB/s until second 25.
 - **The processor is the second limit.** Each pause of 0.9 s starts a storm in which the busiest cell is 85% to 97% busy for about 10 s, against 25% before, and control takes 4 to 12 MB/s. Its loop then spends 25% on writes, 20% on reads,
   18% on handling packets, 12% on `accountStreams` and 12% on the feed. The tracker is not the cost; the number of packets is.
-- **Nearly all runs are invalid,** by steal time and because the storms fill the servers' 4 vCPUs, which they share with the proxies and the tunnel. Audio returns earlier in every run of the redesign than in any of 1b181d26, but the target is not confirmed.
+- **Nearly all runs are invalid,** by steal time and because the storms fill the servers' 4 vCPUs, which they share with the proxies and the tunnel. On each seed the redesign has more audio and main video than 1b181d26, but the target is not confirmed.
 
 ## The probe
 

@@ -1,6 +1,6 @@
 # One allocator for a cell's egress
 
-All figures are simulated. A **bad second** is one in which under 90% of the due audio was on time.
+Figures are simulated unless machines are named. A **bad second** is one in which under 90% of the due audio was on time.
 
 ## The problem
 
@@ -9,7 +9,7 @@ The target was a quarter of release 1b181d26's bad seconds.
 
 ## The choice
 
-`egress.allocator` selects the new policy. **It is off**, because it misses that target and fails the tests below. The cap's accounting, its proof and its random test are unchanged.
+`egress.allocator` selects the new policy. **It is off**, because it misses that target, regains video later on machines, and fails the tests below. The cap's accounting, its proof and its random test are unchanged.
 
 | Part | Job |
 | --- | --- |
@@ -22,7 +22,29 @@ A language's audio is one more stripe of `stripe.AudioLevel` for `GetRank`. Rewi
 
 ## Results
 
-@RESULTS@
+**New workloads.** These are the 34 of 150 to 600 attendees that all three had finished, from `--first-workload 9400001` of `scenarios/sets/full.yaml`. None was used for tuning.
+
+| Relay | Bad seconds | Seconds under 90% main video | Audio, % | Main video, % | Good sessions, % | Egress, % | With `audio_stall` |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1b181d26 | 211 | 547 | 90.1 | 30.8 | 15 | 11.4 | 4 |
+| 2093b267 | 198 | 477 | 90.9 | 34.0 | 16 | 11.7 | 3 |
+| 2093b267 with the allocator | **160** | 494 | 91.7 | 34.2 | **10** | **12.8** | 3 |
+
+The allocator has fewer bad seconds than the default in 15 workloads, and more in 6. It has 76% of the release's. I did not trace its loss of good sessions.
+
+**The main job,** on 2093b267 with `--scale 0.1 --warmup 30s --duration 30s`: 4,000 attendees in six regions, one seed. No run has a bad second or a violation, and all play 100.0% of main video.
+
+| Default → allocator | Egress, % | Mesh egress, % | Targets met |
+| --- | --- | --- | --- |
+| `all-hands` | 6.5 → 6.5 | 0.69 → 0.70 | 16 of 17 in both |
+| `all-browsers` | 7.09 → 7.10 | 1.30 → 1.49 | 12 of 14 in both |
+
+The missed targets are shares of egress, which are set for the full size.
+
+**[On machines](../measurements/pages-per-vcpu.md#the-pause-of-all-servers),** in three pairs of `server-stalls`, audio returns as early as by default. Main video is **55%, 70% and 71%, against 89%, 74% and 89%**. All six runs are invalid by lag.
+In the first, the servers sent little for 3 s after the pause, with idle cells. That is not traced. An early prototype also stayed at 78% of main video after `pause-during-move`, with one cell 95% busy.
+
+The committed code has not run `town-hall`, `region-flaps`, `pause-during-move` at full size, or 300 workloads.
 
 ## The gain of each step
 
@@ -60,7 +82,18 @@ A prototype measured each alone after a pause of all servers, from 58% of the au
 
 ## Failing tests
 
-@TESTS@
+With `Allocator: true` in `getDefaultEgress` on 2093b267, 15 of the 347 tests of `simulator`, `workload`, `campaign` and `cell` fail. Five are failures of the policy:
+
+| Test | With the allocator |
+| --- | --- |
+| `TestSplitRegionUsesOneFloorWhileItsFallbackRegionIsCutOff` | **Exceeds the cap for 18.6 s,** against under 1 s (X4). Each half uses its own floor more fully. |
+| `TestNeighborsPassOnNoMutedAudioAfterALostNotice` | `cross_region_peer` in one of eight cases. Not traced. |
+| `TestRegionWithManySeedsRecoversFromAPauseOfAllServers` | 75% of main video and 98.4% of audio, against bounds of 90% and 99%. It passed on an earlier commit. |
+| `TestPagesThatLoseTheirConnectionInABurstPassTheQueueOfHandshakes` | 52% of audio, against a bound of 56% |
+| `TestRegionOfWeakUplinksPlaysMostThumbnails` | 98.8% of the picture, against a bound of 99% |
+
+Five unit tests of the first cohort and the ration build the default policy's state by hand, and dereference nil. In five more, a marked failure does not occur: n-move1's video, n-weak1, n-fallback2, n-campaign3 and n-campaign8.
+The set changes between commits, so one pass proves little. An earlier commit failed after an early failover, because credit started too late for attendees to dial their backup. No change addressed that.
 
 ## Not built
 
@@ -69,4 +102,4 @@ A prototype measured each alone after a pause of all servers, from 58% of the au
 - The funding states, the first cohort, the step down and shared congestion still run beside the allocator. No ramp is deleted.
 - Audio has its own plan only with the setting.
 
-Next: fix the failing tests, make the setting the default, and delete the branches that it bypasses. Then keep a small region in one cell after a fault.
+Next: trace the late video after a pause, fix the failing tests, make the setting the default, and delete the branches that it bypasses. Then keep a small region in one cell after a fault.

@@ -48,7 +48,7 @@ type Egress struct {
 	// benchmarks in which servers feed everybody.
 	Cap float64 `yaml:"cap"`
 	// Allocator lets package allocator decide what a cell sends. It shortens the loss of audio after faults. It is off because
-	// video returns later, and a split region exceeds Cap for longer. See journal/decisions/allocator.md.
+	// video returns later, and a split region exceeds Cap for longer. Turn it on only to compare the policies. See journal/decisions/allocator.md.
 	Allocator bool `yaml:"allocator"`
 }
 

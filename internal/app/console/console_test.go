@@ -107,7 +107,7 @@ func TestReportSurvivesRestartsAndALostDisk(t *testing.T) {
 				deliveredBytes += statistics.BuildReport(part.Period, []*statistics.Part{part}, 0).Total.DeliveredBytes
 			}
 		}
-		return deliveredBytes == fetchReport(t, client).Rows[0].DeliveredBytes
+		return deliveredBytes == fetchReport(t, client).Rows[0].DeliveredBytes && hasListedAllFiles(t, node)
 	}
 	testutil.WaitUntil(t, "both servers of asia hold all its parts", func() bool { return hasAllParts(nodes[2]) && hasAllParts(nodes[3]) })
 	nodes[3].Stop()
@@ -122,7 +122,7 @@ func TestReportSurvivesRestartsAndALostDisk(t *testing.T) {
 	testutil.CheckNoError(t, err)
 	testutil.WaitUntil(t, "europe-2 holds the parts of both runs of both servers", func() bool {
 		copies, _ := filepath.Glob(filepath.Join(nodes[1].Directory, "*.report"))
-		return len(copies) == 4
+		return len(copies) == 4 && hasListedAllFiles(t, nodes[1])
 	})
 	for _, name := range names {
 		testutil.CheckNoError(t, os.WriteFile(name, []byte("{"), 0o600))

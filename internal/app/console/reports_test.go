@@ -27,6 +27,13 @@ func listReportFiles(t *testing.T, node *consoletest.Node, meeting string) []str
 	return paths
 }
 
+// hasListedAllFiles reports whether node offers each report file of consoletest.Meeting in its directory.
+// A new file is visible there before the directory is synchronized, and node lists it only after that.
+func hasListedAllFiles(t *testing.T, node *consoletest.Node) bool {
+	t.Helper()
+	return len(node.Console.ListReportKeys(consoletest.Meeting)) == len(listReportFiles(t, node, consoletest.Meeting))
+}
+
 // readSequences returns the version of each part of period that node has stored.
 func readSequences(node *consoletest.Node, period statistics.Period) map[statistics.PartID]uint64 {
 	sequences := map[statistics.PartID]uint64{}
@@ -59,7 +66,7 @@ func TestEarlierMeetingKeepsItsActionsAndSurvivesEmptyDisksInTurn(t *testing.T) 
 		// A copy from before the restart lacks the last seconds, so the number of files does not show that a part is safe.
 		testutil.WaitUntil(t, "both servers of asia hold the last version of both parts", func() bool {
 			sequences := readSequences(asia[0], earlier)
-			return len(sequences) == 2 && maps.Equal(sequences, readSequences(asia[1], earlier))
+			return len(sequences) == 2 && maps.Equal(sequences, readSequences(asia[1], earlier)) && hasListedAllFiles(t, asia[0]) && hasListedAllFiles(t, asia[1])
 		})
 		node.Stop()
 		node.Directory = t.TempDir()

@@ -12,7 +12,7 @@ func (process *Server) mountSignInRoutes() error {
 	loaded := process.mode.meeting
 	if loaded.SignIn.Issuer == "" {
 		process.Mux.HandleFunc("GET "+signin.StartPath, func(writer http.ResponseWriter, request *http.Request) {
-			web.WriteFailure(writer, request, http.StatusNotFound, "Sign-in failed", "this server has no sign-in; open the personal link from your invitation")
+			web.WriteFailure(writer, request, http.StatusNotFound, "sign_in_failed", "no_link_detail", "this server has no sign-in; open the personal link from your invitation")
 		})
 		return nil
 	}

@@ -37,6 +37,11 @@ const (
 	providerTimeout = 15 * time.Second
 )
 
+// adviceKeys has the message that tells a person what to do after a refusal, by the refusal's status.
+var adviceKeys = map[int]string{
+	http.StatusBadRequest: "sign_in_again", http.StatusForbidden: "sign_in_refused", http.StatusNotFound: "sign_in_wrong_link", http.StatusConflict: "sign_in_early",
+}
+
 // Config holds the inputs of New.
 type Config struct {
 	SignIn     config.SignIn
@@ -119,7 +124,7 @@ func (handler *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Requ
 		handler.config.Logger.Error("sign-in failed", "error", err)
 		problem = httpapi.NewProblem(http.StatusBadGateway, "the server could not verify the sign-in with the identity provider; its log has the cause")
 	}
-	web.WriteFailure(writer, request, problem.Status, "Sign-in failed", problem.Detail)
+	web.WriteFailure(writer, request, problem.Status, "sign_in_failed", cmp.Or(adviceKeys[problem.Status], "sign_in_later"), problem.Detail)
 }
 
 func (handler *Handler) discoverProvider(ctx context.Context) (*discoveredProvider, error) {

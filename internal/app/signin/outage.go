@@ -33,7 +33,7 @@ func (outage *outageError) writeRetryPage(writer http.ResponseWriter, request *h
 	seconds := strconv.Itoa(int((delay + rand.N(delay)).Seconds()) + 1) //nolint:gosec // Jitter is not a secret.
 	writer.Header().Set("Retry-After", seconds)
 	writer.Header().Set("Refresh", seconds)
-	web.WriteFailure(writer, request, http.StatusServiceUnavailable, "Sign-in is delayed",
+	web.WriteFailure(writer, request, http.StatusServiceUnavailable, "sign_in_delayed", "sign_in_wait",
 		"the identity provider is busy; keep this page open, and it tries again in "+seconds+" seconds")
 }
 

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"fmt"
+	"html"
 	"math/rand/v2"
 	"net/http"
 	"strconv"
@@ -19,9 +20,9 @@ const (
 	// busyScript replaces the Refresh header, which does not reload a URL with a fragment.
 	busyScript = `setTimeout(() => location.reload(), 1000 * document.body.dataset.seconds)`
 	// busyPageFormat needs no further request.
-	busyPageFormat = `<!doctype html><html lang="en"><meta name="viewport" content="width=device-width, initial-scale=1">` +
-		`<meta name="color-scheme" content="dark light"><title>The server is busy</title><body data-seconds="%[1]d"><main><h1>The server is busy</h1>` +
-		`<p>Many people are joining. Keep this page open: it tries again in %[1]d seconds.</p></main><script>` + busyScript + `</script>`
+	busyPageFormat = `<!doctype html><html lang="%[2]s"><meta name="viewport" content="width=device-width, initial-scale=1">` +
+		`<meta name="color-scheme" content="dark light"><title>%[3]s</title><body data-seconds="%[1]d"><main><h1>%[3]s</h1>` +
+		`<p>%[4]s</p></main><script>` + busyScript + `</script>`
 )
 
 var busyScriptHash = sha256.Sum256([]byte(busyScript))
@@ -38,6 +39,8 @@ var BusyHandler = httpapi.AllowCrossOrigin(httpapi.HandlerFunc(func(writer http.
 	header.Set("Cache-Control", "no-store")
 	header.Set("Retry-After", strconv.Itoa(seconds))
 	writer.WriteHeader(http.StatusServiceUnavailable)
-	_, _ = fmt.Fprintf(writer, busyPageFormat, seconds) // A client that has gone needs no report.
+	language := selectLanguage(request)
+	detail := strings.ReplaceAll(getMessage(language, "busy_detail"), "{seconds}", strconv.Itoa(seconds))
+	_, _ = fmt.Fprintf(writer, busyPageFormat, seconds, language, html.EscapeString(getMessage(language, "busy")), html.EscapeString(detail)) // A client that has gone needs no report.
 	return nil
 }))

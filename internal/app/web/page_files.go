@@ -17,9 +17,12 @@ var pageAssetNames = []string{
 	"assets/attendee.js", "assets/attendee.css", "assets/peer_worker.js", "assets/video_worker.js", "assets/audio_mixer.js", "assets/icons.svg", "assets/logo.svg",
 }
 
-// buildFile returns the body that is served for the embedded file name.
-func buildFile(name string) []byte {
+// buildFile returns the body that is served for the embedded file name. language applies to a page.
+func buildFile(name, language string) []byte {
 	body, _ := embeddedFiles.ReadFile(name) // The caller has listed it.
+	if slices.Contains(translatedPageNames, name) {
+		body = translatePage(body, language)
+	}
 	isPageAsset := slices.Contains(pageAssetNames, name)
 	if isPageAsset && path.Ext(name) != ".svg" {
 		body = bundleAsset(name)
@@ -30,7 +33,7 @@ func buildFile(name string) []byte {
 		}
 	}
 	if path.Dir(name) == "pages" {
-		body = bytes.Replace(body, []byte("</title>"), slices.Concat([]byte("</title><script>"), getLoadRetryScript(), []byte("</script>")), 1)
+		body = bytes.Replace(body, []byte("</title>"), slices.Concat([]byte("</title><script>"), getLoadRetryScript(), []byte("</script>"), encodeMessageElement(language)), 1)
 	}
 	return body
 }

@@ -22,6 +22,8 @@ var embeddedFiles embed.FS
 type staticFile struct {
 	plain, compressed []byte
 	entityTag         string
+	// translations has a translated page by language, and is nil for other files.
+	translations map[string]*staticFile
 }
 
 func listEmbeddedFiles() []string {
@@ -42,16 +44,25 @@ var getVersionQuery = sync.OnceValue(func() string {
 var loadStaticFiles = sync.OnceValue(func() map[string]*staticFile {
 	files := map[string]*staticFile{}
 	for _, name := range listEmbeddedFiles() {
-		plain := buildFile(name)
-		var compressed bytes.Buffer
-		compressor := gzip.NewWriter(&compressed)
-		_, _ = compressor.Write(plain) // A buffer accepts every write.
-		_ = compressor.Close()
-		hash := sha256.Sum256(plain)
-		files[name] = &staticFile{plain: plain, compressed: compressed.Bytes(), entityTag: fmt.Sprintf(`W/"%x"`, hash[:8])}
+		files[name] = newStaticFile(buildFile(name, defaultLanguage))
+	}
+	for _, name := range translatedPageNames {
+		files[name].translations = map[string]*staticFile{}
+		for _, language := range pageLanguages {
+			files[name].translations[language] = newStaticFile(buildFile(name, language))
+		}
 	}
 	return files
 })
+
+func newStaticFile(plain []byte) *staticFile {
+	var compressed bytes.Buffer
+	compressor := gzip.NewWriter(&compressed)
+	_, _ = compressor.Write(plain) // A buffer accepts every write.
+	_ = compressor.Close()
+	hash := sha256.Sum256(plain)
+	return &staticFile{plain: plain, compressed: compressed.Bytes(), entityTag: fmt.Sprintf(`W/"%x"`, hash[:8])}
+}
 
 // contentTypes overrides the system's table, which on Windows may map .js to text/plain.
 var contentTypes = map[string]string{".js": "text/javascript; charset=utf-8", ".css": "text/css; charset=utf-8"}
@@ -62,7 +73,13 @@ func serveFile(writer http.ResponseWriter, request *http.Request, name string) {
 		http.NotFound(writer, request)
 		return
 	}
-	header, body := writer.Header(), file.plain
+	header := writer.Header()
+	header.Set("Vary", "Accept-Encoding")
+	if file.translations != nil {
+		file = file.translations[selectLanguage(request)]
+		header.Add("Vary", languageHeaders)
+	}
+	body := file.plain
 	if strings.Contains(request.Header.Get("Accept-Encoding"), "gzip") {
 		header.Set("Content-Encoding", "gzip")
 		body = file.compressed
@@ -72,7 +89,6 @@ func serveFile(writer http.ResponseWriter, request *http.Request, name string) {
 		contentType = mime.TypeByExtension(path.Ext(name))
 	}
 	header.Set("Content-Type", contentType)
-	header.Set("Vary", "Accept-Encoding")
 	header.Set("ETag", file.entityTag)
 	if request.URL.RawQuery == getVersionQuery() && strings.HasPrefix(name, "assets/") {
 		header.Set("Cache-Control", "public, max-age=31536000, immutable")

@@ -4,6 +4,7 @@ import { AgentPlayer } from "./agent_player.js";
 import { formatError, linkParameters, postJSON, RequestError } from "./api.js";
 import { getBackupTime } from "./backup.js";
 import { findMissingFeature } from "./frame_player.js";
+import { formatPercent, translate } from "./messages.js";
 import { originStorage, tabStorage } from "./storage.js";
 import { createWhepPlayer, EndpointSource } from "./whep_source.js";
 
@@ -40,7 +41,7 @@ export class AgentSource extends EndpointSource {
   }
 
   get description() {
-    return this.#traffic && this.#whepReason ? `${this.#traffic}, playing by WebRTC. ${this.#whepReason}` : this.#traffic;
+    return this.#traffic && this.#whepReason ? `${translate("source_webrtc", { source: this.#traffic })} ${this.#whepReason}` : this.#traffic;
   }
 
   /**
@@ -59,9 +60,9 @@ export class AgentSource extends EndpointSource {
     let hasAnswered = false;
     const handleEvent = (/** @type {import("./whep_source.js").StreamEvent} */ { agent }) => {
       if (!agent) return;
-      this.#traffic = agent.peer_share > 0 ? `${Math.round(100 * agent.peer_share)}% received from colleagues` : "Receiving from a server";
+      this.#traffic = agent.peer_share > 0 ? translate("source_peers", { share: formatPercent(agent.peer_share) }) : translate("source_server");
       this.backupTime = agent.interruption ? Math.min(this.backupTime, getBackupTime()) : Infinity;
-      this.backupReason = "The meshrelay agent on this computer reaches no server.";
+      this.backupReason = translate("agent_no_server");
       this.#showUploadLimit(agent.upload_limit);
     };
     const attempt = async () => {
@@ -76,8 +77,7 @@ export class AgentSource extends EndpointSource {
       await this.watchEndpoint("", handleEvent, signal);
     };
     const handleFailure = (/** @type {unknown} */ error) => {
-      const state = hasAnswered ? "is not delivering the meeting" : "is not answering";
-      this.interruption = error instanceof RequestError ? formatError(error) : `The meshrelay agent on this computer ${state}.`;
+      this.interruption = error instanceof RequestError ? formatError(error) : translate(hasAnswered ? "agent_no_media" : "agent_silent");
       this.backupTime = 0;
       this.backupReason = this.interruption;
     };

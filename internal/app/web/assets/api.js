@@ -1,5 +1,7 @@
 // The HTTP API's client: the token, problem details, event streams and retries.
 
+import { translateError } from "./error_messages.js";
+import { locale, translate } from "./messages.js";
 import { tabStorage } from "./storage.js";
 
 const requestTimeoutMs = 10_000;
@@ -10,15 +12,6 @@ const alternativeServerTimeoutMs = 3000;
 const linkWorkerReplyTimeoutMs = 1000;
 const firstRetryDelayMs = 250;
 const maxRetryDelayMs = 4000;
-
-/** @type {[RegExp, string][]} What users are told instead of the relay's and the browsers' messages. */
-const explanations = [
-  [/token is for (the )?meeting/, "This link is for another meeting than the current one. Open the link of your latest invitation, or ask the meeting's organizer for one."],
-  [/token has expired/, "This link has expired. Ask the meeting's organizer for a new one, or sign in again."],
-  [/token (is malformed|is truncated|is \d+ bytes|signature is invalid)/,
-    "This link is incomplete or no longer valid. Copy the whole link from your invitation, or ask the meeting's organizer for a new one."],
-  [/^(Failed to fetch|NetworkError|Load failed|signal timed out|The operation timed out)/, "The server does not answer. Check your network connection."],
-];
 
 /** A response with an error status. */
 export class RequestError extends Error {
@@ -47,7 +40,8 @@ function readLinkParameters() {
   if (fromLink) {
     tabStorage.clear();
     tabStorage.setItem("link", fromLink);
-    history.replaceState(history.state, "", location.pathname);
+    const language = new URLSearchParams(location.search).get("language");
+    history.replaceState(history.state, "", location.pathname + (language ? `?${new URLSearchParams({ language })}` : ""));
   }
   return new URLSearchParams(tabStorage.getItem("link") ?? "");
 }
@@ -219,10 +213,10 @@ export async function retry(operation, handleFailure, signal) {
  * @param {string} [startTime]
  */
 export function describeStart(startTime) {
-  if (!startTime) return "The meeting has not started yet.";
-  const format = new Intl.DateTimeFormat("en", { weekday: "long", year: "numeric", month: "long", day: "numeric", hour: "numeric", minute: "2-digit", timeZoneName: "short" });
+  if (!startTime) return translate("start_unknown");
+  const format = new Intl.DateTimeFormat(locale, { weekday: "long", year: "numeric", month: "long", day: "numeric", hour: "numeric", minute: "2-digit", timeZoneName: "short" });
   const time = format.format(new Date(startTime));
-  return Date.parse(startTime) > Date.now() ? `The meeting starts on ${time}.` : `The meeting was scheduled for ${time}, and has not started yet.`;
+  return Date.parse(startTime) > Date.now() ? translate("start_future", { time }) : translate("start_past", { time });
 }
 
 /**
@@ -231,9 +225,7 @@ export function describeStart(startTime) {
  */
 export function formatError(error) {
   if (error instanceof RequestError && error.problem.meeting_title) return `${error.problem.meeting_title}: ${describeStart(error.problem.start_time)}`;
-  const cause = error instanceof Error ? error.message.replace(/^not possible now: /, "") : String(error);
-  const message = explanations.find(([pattern]) => pattern.test(cause))?.[1] ?? cause;
-  return message && message.charAt(0).toUpperCase() + message.slice(1) + (message.endsWith(".") ? "" : ".");
+  return translateError(error instanceof Error ? error.message.replace(/^not possible now: /, "") : String(error));
 }
 
 /** Lets this origin's links open while its server is down. Browsers refuse that without HTTPS, and some in a private window. */

@@ -12,13 +12,15 @@ import { bindButton, bindCopyButton, getElement, setText, setVisible } from "./d
 import { findMissingFeature } from "./frame_player.js";
 import { resendTurns } from "./guest_turns.js";
 import { navigateToAgent, openAgent, quotedLink } from "./handoff.js";
+import { bindPageLanguage, formatPageLink } from "./languages.js";
 import { watchLinkExpiry } from "./link_expiry.js";
 import { createLocalNetworkHint, moveToServerIfBlocked } from "./local_network.js";
 import { pollMeeting } from "./meeting_poll.js";
+import { translate } from "./messages.js";
 import { PeerSource } from "./peer_source.js";
 import { prefetchPageFiles } from "./prefetch.js";
 import { selectRegion } from "./regions.js";
-import { isPhone, restrictStoredSharing, SharingControl } from "./sharing.js";
+import { isPhone, labelUploadLimits, restrictStoredSharing, SharingControl } from "./sharing.js";
 import { tabStorage } from "./storage.js";
 import { Submitter } from "./submitter.js";
 import { ServerSource } from "./whep_source.js";
@@ -65,7 +67,7 @@ async function watchThroughAgent(meeting) {
   const tileCount = 1 + meeting.thumbnail_count;
   const select = getElement("upload-limit", HTMLSelectElement);
   const agent = new AgentSource(tileCount, (limit) => {
-    if (![...select.options].some((option) => option.value === limit)) select.add(new Option(`Sharing: up to ${limit}`, limit));
+    if (![...select.options].some((option) => option.value === limit)) select.add(new Option(translate("sharing_limit", { rate: limit }), limit));
     if (document.activeElement !== select) select.value = limit;
     select.hidden = false;
   });
@@ -80,9 +82,9 @@ async function watchThroughAgent(meeting) {
  * @param {Meeting} meeting
  */
 async function waitInLobby(meeting) {
-  showSlate(meeting.name, `You are joining as ${meeting.participant_name}. Nobody can see or hear you.`);
+  showSlate(meeting.name, translate("lobby_detail", { name: meeting.participant_name }));
   setVisible("join", true);
-  getElement("join", HTMLButtonElement).focus();
+  if (document.activeElement?.id !== "page-language") getElement("join", HTMLButtonElement).focus();
   const poll = new AbortController();
   const click = new Promise((resolve) => bindButton("join", () => resolve(undefined)));
   const end = await Promise.race([click, pollMeeting(meeting.regions, ({ has_ended: hasEnded }) => hasEnded, poll.signal)]);
@@ -90,7 +92,7 @@ async function waitInLobby(meeting) {
   setVisible("join", false);
   setVisible("sharing-note", false);
   if (end) showEnd();
-  else showSlate("Connecting", "", true);
+  else showSlate(translate("connecting"), "", true);
   return !end;
 }
 
@@ -101,7 +103,7 @@ async function waitInLobby(meeting) {
 async function offerReplay(meeting) {
   // An agent neither knows of a replay nor serves it.
   const progress = meeting.has_replay ? undefined : await pollMeeting(meeting.regions, ({ has_replay: hasReplay }) => hasReplay, undefined, meeting.is_agent);
-  getElement("replay-link", HTMLAnchorElement).href = `${meeting.is_agent ? progress?.serverURL : ""}/replay#${linkParameters}`;
+  getElement("replay-link", HTMLAnchorElement).href = formatPageLink(`${meeting.is_agent ? progress?.serverURL : ""}/replay`);
   setVisible("replay-link", true);
 }
 
@@ -144,12 +146,12 @@ async function watchInPage(meeting, region) {
 /** Has the attendee agent start the speaker program, and moves to its page. */
 async function startSpeaking() {
   const region = linkParameters.get("region") ?? "";
-  const { origin } = await retry(() => postJSON("/api/speak", { region }), (error) => showSlate("Starting the speaker program", formatError(error), true));
+  const { origin } = await retry(() => postJSON("/api/speak", { region }), (error) => showSlate(translate("starting_speaker"), formatError(error), true));
   navigateToAgent(`${origin}/`, region);
 }
 
 function showOperatorInstructions() {
-  showSlate("You are an operator", "An operator's link does not play the meeting. It opens the console, and from a terminal it exports recordings and drains servers.");
+  showSlate(translate("operator"), translate("operator_detail"));
   bindCopyButton("copy-command", () => `meshrelay recording export ${quotedLink} --out recording`);
   setVisible("command-actions", true);
 }
@@ -164,21 +166,23 @@ async function offerSignIn() {
 /** @param {unknown} error */
 function showDelay(error) {
   const problem = error instanceof RequestError ? error.problem : {};
-  if (!problem.meeting_title) return showSlate("Connecting", formatError(error), true);
+  if (!problem.meeting_title) return showSlate(translate("connecting"), formatError(error), true);
   useLinkWorker();
   void prefetchPageFiles();
   document.title = problem.meeting_title;
-  showSlate(problem.meeting_title, `${describeStart(problem.start_time)} You can leave this page open, or come back with the same link.`);
+  showSlate(problem.meeting_title, `${describeStart(problem.start_time)} ${translate("start_advice")}`);
 }
 
 async function openReplay() {
   await Promise.race([turnResend, sleep(turnResendTimeoutMs)]);
-  location.replace(`/replay#${linkParameters}`);
+  location.replace(formatPageLink("/replay"));
 }
 
 async function startPage() {
-  if (!token && (await offerSignIn())) return showSlate("Welcome", "Sign in, or open the personal link from your invitation.");
-  if (!token) return showSlate("Open your meeting link", "This page needs the personal link from your invitation.");
+  bindPageLanguage();
+  labelUploadLimits();
+  if (!token && (await offerSignIn())) return showSlate(translate("welcome"), translate("welcome_detail"));
+  if (!token) return showSlate(translate("no_link"), translate("no_link_detail"));
   if (location.pathname === "/speak") return startSpeaking();
   /** @type {Meeting} */
   const meeting = await retry(requestMeeting, showDelay);
@@ -206,6 +210,6 @@ addEventListener("pageshow", ({ persisted }) => persisted && location.reload());
 
 startPage().catch(async (error) => {
   if (error instanceof RequestError && error.problem.has_replay) return openReplay();
-  showSlate("You cannot join this meeting", formatError(error));
+  showSlate(translate("cannot_join"), formatError(error));
   if (error instanceof RequestError && error.status === 401) await offerSignIn();
 });

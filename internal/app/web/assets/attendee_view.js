@@ -3,6 +3,7 @@
 import { captionSpeakerNames } from "./captions.js";
 import { bindButton, getElement, setPill, setText, setVisible } from "./dom.js";
 import { describeLocalNetworkDenial } from "./local_network.js";
+import { translate } from "./messages.js";
 import { tabStorage } from "./storage.js";
 import { getSpeakerName } from "./tile.js";
 
@@ -67,8 +68,8 @@ function hideMeeting() {
 
 export function showEnd() {
   hideMeeting();
-  setPill("phase", "Ended", "neutral");
-  showSlate("The meeting has ended", "Thank you for attending. You can close this page. If the organizer publishes a replay, your link plays it.");
+  setPill("phase", translate("phase_ended"), "neutral");
+  showSlate(translate("ended"), translate("ended_detail"));
 }
 
 export class AttendeeView {
@@ -161,19 +162,19 @@ export class AttendeeView {
     if (phase === "ended") {
       showEnd();
     } else if (source.interruption || !phase) {
-      setPill("phase", phase ? "Reconnecting" : "Connecting", "warning");
-      const cause = navigator.onLine || !source.interruption ? `${source.interruption} ${this.#getNetworkHint()}`.trim() : "This device has no network connection.";
+      setPill("phase", phase ? translate("reconnecting") : translate("connecting"), "warning");
+      const cause = navigator.onLine || !source.interruption ? `${source.interruption} ${this.#getNetworkHint()}`.trim() : translate("offline");
       // Media can outlast the event stream.
-      showSlate(hasSpeaker ? "" : phase ? "Reconnecting" : "Connecting", cause, true);
+      showSlate(hasSpeaker ? "" : translate(phase ? "reconnecting" : "connecting"), cause, true);
     } else if (phase === "waiting") {
-      setPill("phase", "Starting soon", "neutral");
-      showSlate("The meeting will start soon", "Keep this page open. It starts playing by itself.");
+      setPill("phase", translate("phase_waiting"), "neutral");
+      showSlate(translate("waiting"), translate("waiting_detail"));
     } else if (!source.player.isConnected) {
-      setPill("phase", "Connecting", "warning");
-      showSlate(source.refusal ? "Waiting for capacity" : "Connecting", source.refusal, true);
+      setPill("phase", translate("connecting"), "warning");
+      showSlate(source.refusal ? translate("waiting_for_capacity") : translate("connecting"), source.refusal, true);
     } else {
-      setPill("phase", "Live", "live");
-      showSlate(hasSpeaker ? "" : source.player.notice || "Waiting for a speaker");
+      setPill("phase", translate("phase_live"), "live");
+      showSlate(hasSpeaker ? "" : source.player.notice || translate("waiting_for_speaker"));
     }
     const soundButton = getElement("start-sound", HTMLButtonElement);
     const isBlocked = source.player.isSoundBlocked && phase !== "ended";
@@ -220,12 +221,12 @@ export class AttendeeView {
       tile.show(this.#getName(speakerID, now), picture !== undefined, talkingIDs.includes(speakerID));
     });
     const isAudioOnly = stageID !== 0 && now - this.#lastPictureTime > pictureTimeoutMs;
-    const quality = source.player.notice || (main?.isReduced ? "Video quality is reduced" : isAudioOnly ? "Sound only: video is not available now" : "");
+    const quality = source.player.notice || (main?.isReduced ? translate("video_reduced") : isAudioOnly ? translate("sound_only") : "");
     // The name outlasts the pauses between words, so that a screen reader announces it once.
     if (unseenIDs.size > 0) this.#unseenTalker = { speakerID: [...unseenIDs][0], time: now };
     const { speakerID: unseenID, time: unseenTime } = this.#unseenTalker;
     const unseenName = now - unseenTime < talkerTimeoutMs && unseenID !== stageID ? this.#getName(unseenID, now) : "";
-    setText("notice", [unseenName && unseenName !== pendingName && `${unseenName} is talking`, quality].filter(Boolean).join(" · "));
+    setText("notice", [unseenName && unseenName !== pendingName && translate("speaker_talking", { name: unseenName }), quality].filter(Boolean).join(" · "));
     return stageID !== 0;
   }
 

@@ -4,6 +4,7 @@ import { createOutbox, loadSubmissions, takeVoteOrder, updateSubmissions } from 
 import { bindButton, createElement, getElement, ignoreRepeatedClicks, setText, setVisible } from "./dom.js";
 import { bindInvitation } from "./invitation.js";
 import { liveText } from "./live_text.js";
+import { translate } from "./messages.js";
 import { createUserText, formatVoteCount, renderPollResults } from "./poll_results.js";
 import { QuestionForm } from "./question_form.js";
 import { originStorage } from "./storage.js";
@@ -29,8 +30,8 @@ function addContents(entries) {
  * @param {string} subject What names the vote.
  */
 function describeUnconfirmedVote({ outcome, reason }, subject) {
-  if (outcome === "sending") return reason ? `Still sending your vote. ${reason}` : "Sending your vote";
-  return `${subject} ${outcome === "refused" ? "is not counted" : "was not confirmed, but it may still count"}. ${reason}`;
+  if (outcome === "sending") return reason ? `${translate("vote_still_sending")} ${reason}` : translate("vote_sending");
+  return `${outcome === "refused" ? translate("vote_refused", { subject }) : translate("vote_unknown", { subject })} ${reason}`;
 }
 
 export class AudiencePanel {
@@ -86,7 +87,7 @@ export class AudiencePanel {
       if (state === "closed" || this.#announcedKeys.has(id + state)) continue;
       this.#announcedKeys.add(id + state);
       this.#isExpanded = true;
-      setText("audience-announcement", `${state === "open" ? "New poll" : "Poll results"}: ${text}`);
+      setText("audience-announcement", state === "open" ? translate("poll_new", { text }) : translate("poll_results", { text }));
     }
     const hasContent = this.#questionForm.render(index.accepts_questions) || polls.length + questions.length > 0;
     Object.assign(getElement("toggle-audience", HTMLElement), { hidden: !hasContent, ariaExpanded: String(this.#isExpanded) });
@@ -110,18 +111,19 @@ export class AudiencePanel {
     const request = this.#votes.findRequest(id);
     const countedChoice = !request || request.outcome === "refused" ? confirmedChoice : undefined;
     // The page cannot know of a later vote from another device.
-    const receipt = countedChoice === undefined ? "" : `Your vote for “${options[countedChoice]}” is counted, unless you changed it on another device.`;
+    const receipt = countedChoice === undefined ? "" : translate("vote_counted", { option: options[countedChoice] });
     const reason = state === "open" || request?.outcome === "sending" ? request?.reason : ""; // The note says that voting has closed.
-    const voteState = request ? `${describeUnconfirmedVote({ ...request, reason: reason ?? "" }, `Your vote for “${options[request.body.choice]}”`)} ${receipt}` : receipt;
-    let note = request ? voteState : receipt ? `${receipt} You can still change it.` : "Choose one. Producers see only the totals.";
+    const voteState = request ? `${describeUnconfirmedVote({ ...request, reason: reason ?? "" }, translate("vote_subject_option", { option: options[request.body.choice] }))} ${receipt}` : receipt;
+    let note = request ? voteState : receipt ? `${receipt} ${translate("vote_changeable")}` : translate("poll_hint");
     if (state === "open") {
       syncChildren(container, [...options.keys()], String, () => Object.assign(createElement("button", ""), { dir: "auto" }), (button, choice) => {
         const isPressed = choice === (request?.outcome === "sending" ? request.body.choice : countedChoice);
         setContent(button, { text: options[choice], className: "", isPressed, onClick: () => this.#sendVote(id, choice) });
       });
     } else {
-      const voteCount = renderPollResults(container, options, counts);
-      note = `${counts ? formatVoteCount(voteCount) : "Voting has closed"}${isProvisional ? " so far; the result is not final" : ""}. ${voteState}`;
+      const votes = formatVoteCount(renderPollResults(container, options, counts));
+      const total = isProvisional ? translate("poll_provisional", { votes }) : translate("poll_total", { votes });
+      note = `${counts ? total : translate("poll_closed")} ${voteState}`;
     }
     setContent(status, { text: note.trim() });
   }
@@ -135,10 +137,10 @@ export class AudiencePanel {
     const [author, button] = item.children[1].children;
     const request = this.#votes.findRequest(id);
     const isPressed = request?.outcome !== "unknown" && (request?.outcome === "sending" ? request.body.choice : confirmedChoice) === 1;
-    const action = request?.outcome === "sending" ? "Sending" : isPressed ? "Voted here" : "Vote";
-    const failure = request?.reason && describeUnconfirmedVote(request, request.body.choice ? "Your vote" : "The withdrawal of your vote");
+    const action = request?.outcome === "sending" ? translate("sending") : isPressed ? translate("voted") : translate("vote");
+    const failure = request?.reason && describeUnconfirmedVote(request, request.body.choice ? translate("vote_subject") : translate("vote_subject_withdrawal"));
     setContent(item.children[0], { text });
-    setContent(author, { text: failure || `${name ?? "Anonymous"} · ${formatVoteCount(voteCount)}` });
+    setContent(author, { text: failure || `${name ?? translate("question_anonymous")} · ${formatVoteCount(voteCount)}` });
     setContent(button, { text: action, label: `${action}: ${text}`, className: "", isPressed, onClick: () => this.#sendVote(id, Number(!isPressed)) });
   }
 }

@@ -1,8 +1,9 @@
 // The captioner's form. It posts the current line after each word, and each post replaces the previous one.
 
 import { formatError } from "./api.js";
-import { getLanguageName } from "./captions.js";
 import { getElement, setText } from "./dom.js";
+import { getLanguageName } from "./languages.js";
+import { translate } from "./messages.js";
 import { originStorage } from "./storage.js";
 import { createRandomID } from "./submitter.js";
 
@@ -45,7 +46,7 @@ async function postLine(submitter, line, discardLine) {
   const handleFailure = (/** @type {unknown} */ error) => {
     if (performance.now() - line.editTime > maxAgeMs) throw error;
     if (isSaved()) throw error; // Only the repetition has failed.
-    setText("caption-status", `Your last words are not saved yet. ${formatError(error)}`);
+    setText("caption-status", `${translate("caption_pending")} ${formatError(error)}`);
   };
   try {
     for (let needsRepeat = false; needsRepeat || line.postedText !== line.text; ) {
@@ -55,7 +56,7 @@ async function postLine(submitter, line, discardLine) {
       setText("caption-status", "");
     }
   } catch (error) {
-    if (!isSaved()) setText("caption-status", `“${line.text}” was not saved. ${formatError(error)}`);
+    if (!isSaved()) setText("caption-status", `${translate("caption_lost", { text: line.text })} ${formatError(error)}`);
     if (!line.postedText) discardLine(line);
   }
   line.isPosting = false;

@@ -1,25 +1,13 @@
 // Shows the captions in the language that the attendee has chosen.
 
 import { createElement, getElement } from "./dom.js";
+import { getCaptionLabel, getChosenLanguage, setChosenLanguage } from "./languages.js";
 import { liveText } from "./live_text.js";
-import { originStorage } from "./storage.js";
+import { translate } from "./messages.js";
 import { setContent, syncChildren } from "./widgets.js";
 
-const languageKey = "caption_language";
 const renderIntervalMs = 50;
 const shownCaptionCount = 2;
-
-/**
- * Returns the name of a language in that language.
- * @param {string} tag
- */
-export function getLanguageName(tag) {
-  try {
-    return new Intl.DisplayNames([tag], { type: "language" }).of(tag) ?? tag;
-  } catch {
-    return tag; // Intl refuses some valid tags, such as those for private use.
-  }
-}
 
 /** @type {Map<number, string>} By speaker ID. A caption can outlast its speaker's time on stage. */
 export const captionSpeakerNames = new Map();
@@ -30,14 +18,14 @@ export function showCaptions() {
   liveText.addEventListener("change", () => {
     const languages = /** @type {string[]} */ (liveText.getValue("languages") ?? []);
     if (languages.join() !== [...select.options].slice(1).map(({ value }) => value).join()) {
-      const chosen = originStorage.getItem(languageKey);
-      select.replaceChildren(new Option("Captions: off", ""), ...languages.map((tag) => new Option("", tag, false, tag === chosen)));
+      const chosen = getChosenLanguage("caption");
+      select.replaceChildren(new Option(translate("captions_off"), ""), ...languages.map((tag) => new Option("", tag, false, tag === chosen)));
       select.hidden = false;
     }
     const automaticLanguages = /** @type {string[]} */ (liveText.getValue("automatic_languages") ?? []);
-    languages.forEach((tag, index) => setContent(select.options[index + 1], { text: `Captions: ${getLanguageName(tag)}${automaticLanguages.includes(tag) ? " (automatic)" : ""}` }));
+    languages.forEach((tag, index) => setContent(select.options[index + 1], { text: translate("captions_in", { language: getCaptionLabel(tag, automaticLanguages.includes(tag)) }) }));
   });
-  select.addEventListener("change", () => originStorage.setItem(languageKey, select.value));
+  select.addEventListener("change", () => setChosenLanguage("caption", select.value));
   setInterval(() => {
     const captions = liveText.listDueCaptions(select.value).slice(-shownCaptionCount).map(({ key, text, speaker = 0 }, index, shown) => {
       const name = speaker === shown[index - 1]?.speaker ? undefined : captionSpeakerNames.get(speaker);

@@ -1,5 +1,7 @@
 // Helpers for the document. Text always goes through textContent, so names stay text.
 
+import { translate } from "./messages.js";
+
 // The default of Windows and macOS. The browser reports a slower double click of the mouse in event.detail.
 const doubleClickIntervalMs = 500;
 
@@ -116,7 +118,7 @@ export function bindCopyButton(id, getText) {
   const label = getElement(id, HTMLButtonElement).textContent ?? "";
   bindButton(id, async () => {
     await navigator.clipboard.writeText(getText());
-    setText(id, "Copied");
+    setText(id, translate("copied"));
     setTimeout(() => setText(id, label), 1500);
   });
 }

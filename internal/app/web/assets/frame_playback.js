@@ -9,7 +9,6 @@ const reportIntervalMs = 200;
 const talkingTimeoutMs = 700;
 // An empty frame for a still picture comes at least every 2.5 s.
 const videoTimeoutMs = 4000;
-const overloadNotice = "This device is too busy to play all of the sound. Close other programs.";
 
 /** Indexed by media.Kind. */
 export const frameKinds = /** @type {const} */ (["audio", "main", "thumbnail", "middle", "screen_thumbnail"]);
@@ -47,7 +46,7 @@ export const frameKinds = /** @type {const} */ (["audio", "main", "thumbnail", "
  * @typedef {object} PlaybackReport
  * @property {import("./player.js").Sources} sources
  * @property {number} mediaAgeMs The time since the last frame of any kind.
- * @property {string} notice Why sound or picture is missing, or empty.
+ * @property {import("./messages.js").MessageKey | ""} notice Why sound or picture is missing, or empty.
  */
 
 /** @typedef {(lostAudioCount: number, isPictureLost: boolean) => void} LossHandler The parameters are those of framefeed.Feed.ReportLoss. */
@@ -118,11 +117,11 @@ export class FramePlayback {
     const talkers = [...this.#speakers].filter(([, { talkTime }]) => now - talkTime < talkingTimeoutMs);
     talkers.sort(([, left], [, right]) => right.talkTime - left.talkTime);
     const isVideoFailing = this.#video.tiles.some((tile) => tile.isFailing && now - tile.inputTime < videoTimeoutMs);
-    const failed = [this.#isAudioFailing() && "sound", isVideoFailing && "video"].filter(Boolean).join(" and ");
+    const failure = this.#isAudioFailing() ? (isVideoFailing ? "undecodable_media" : "undecodable_sound") : isVideoFailing && "undecodable_video";
     return {
       sources: { pictures, talkingIDs: talkers.map(([speakerID]) => speakerID) },
       mediaAgeMs: now - this.#lastFrameTime,
-      notice: failed ? `This browser cannot decode a speaker's ${failed}` : this.#mixerInput.isLosingFrames ? overloadNotice : "",
+      notice: failure || (this.#mixerInput.isLosingFrames ? "playback_overload" : ""),
     };
   }
 }

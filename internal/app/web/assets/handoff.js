@@ -5,6 +5,8 @@
 // agent's hello page in a small window, which answers with a message if the agent runs.
 
 import { linkParameters, token } from "./api.js";
+import { formatPageLink } from "./languages.js";
+import { translate } from "./messages.js";
 import { describeVersionMismatch } from "./version.js";
 
 const helloTimeoutMs = 2000;
@@ -67,7 +69,7 @@ async function findAgent(pageURLs) {
  */
 export function navigateToAgent(pageURL, regionName, uploadLimit) {
   const parameters = new URLSearchParams({ token, region: regionName, ...(uploadLimit && { upload_limit: uploadLimit }) });
-  location.replace(`${pageURL}#${parameters}`);
+  location.replace(formatPageLink(pageURL, parameters));
 }
 
 /**
@@ -78,7 +80,7 @@ export function navigateToAgent(pageURL, regionName, uploadLimit) {
  */
 export async function openAgent(meeting, region, sharing) {
   const agent = await findAgent(listAgentPages(meeting));
-  if (!agent) return "No meshrelay agent runs on this computer.";
+  if (!agent) return translate("agent_missing");
   const mismatch = describeVersionMismatch(agent.protocolVersion, meeting.protocol_version);
   const { name } = await region;
   // The choice can change during the search.

@@ -4,6 +4,7 @@ import { sendRequest, token } from "./api.js";
 import { createOutbox, loadSubmissions } from "./audience_memory.js";
 import { bindButton, getElement, setText, setVisible } from "./dom.js";
 import { liveText } from "./live_text.js";
+import { translate } from "./messages.js";
 import { tabStorage } from "./storage.js";
 
 const originTimeoutMs = 2000;
@@ -51,7 +52,7 @@ export function bindInvitation(submitter) {
     const stored = outbox.findRequest(replyKey);
     const request = stored && (stored.outcome === "sending" || (invitationID ?? stored.body.id) === stored.body.id) ? stored : undefined;
     setVisible("invitation", invitationID !== undefined || request?.body.state === "accepted");
-    setText("invitation-status", !request ? "" : request.outcome === "sending" ? `Sending your reply. ${request.reason}` : `Your reply was not confirmed. ${request.reason}`);
+    setText("invitation-status", !request ? "" : request.outcome === "sending" ? `${translate("invitation_sending")} ${request.reason}` : `${translate("invitation_unknown")} ${request.reason}`);
   };
   const sendReply = (/** @type {string} */ state) => {
     const request = outbox.findRequest(replyKey);

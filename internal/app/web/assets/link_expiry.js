@@ -2,6 +2,7 @@
 
 import { retry, sleep } from "./api.js";
 import { setText } from "./dom.js";
+import { locale, translate } from "./messages.js";
 
 const warningLeadMs = 10 * 60_000;
 const checkIntervalMs = 500;
@@ -26,9 +27,9 @@ export async function watchLinkExpiry({ expires_in_ms: remainingMs }, requestAga
         if (error.status === 401) deadline = -Infinity;
       });
     }
-    const time = new Date(deadline + clockDifferenceMs).toLocaleTimeString(undefined, { timeStyle: "short" });
+    const time = new Date(deadline + clockDifferenceMs).toLocaleTimeString(locale, { timeStyle: "short" });
     const isNear = deadline - performance.now() < warningLeadMs;
-    setText("link-expiry", isNear ? `Your link expires at ${time}, and this page then stops. To go on, open a new link from the meeting's organizer, or sign in again.` : "");
+    setText("link-expiry", isNear ? translate("link_expiry", { time }) : "");
   }
   setText("link-expiry", "");
 }

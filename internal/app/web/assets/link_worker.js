@@ -26,14 +26,14 @@ function isProxyFailure({ status, headers }) {
  * @returns {Promise<{origin: string, response: Response}>}
  */
 async function fetchFirstResponse(request, origins, firstTimeoutMs) {
-  const { pathname } = new URL(request.url);
+  const { pathname, search } = new URL(request.url);
   const authorization = request.headers.get("Authorization");
   // A busy server answers only a request for HTML with a page that reloads itself.
   const headers = { ...(authorization && { authorization }), ...(request.mode === "navigate" && { accept: "text/html" }) };
   const controllers = new Map(origins.map((origin) => [origin, new AbortController()]));
   const fetchFrom = async (/** @type {string} */ origin) => {
     if (origin === location.origin) return { origin, response: await fetch(request) };
-    const response = await fetch(origin + pathname, { headers, signal: controllers.get(origin)?.signal });
+    const response = await fetch(origin + pathname + (request.mode === "navigate" ? search : ""), { headers, signal: controllers.get(origin)?.signal });
     // A copy has the request's URL, so the page keeps its origin.
     return { origin, response: new Response(response.body, response) };
   };

@@ -2,6 +2,8 @@
 // whose servers have private addresses in the office, and in future the connections to colleagues.
 
 import { linkParameters } from "./api.js";
+import { formatPageLink } from "./languages.js";
+import { translate } from "./messages.js";
 import { pingServer, shuffleServers } from "./regions.js";
 
 // A page that has not connected within this time may be waiting for the browser's prompt.
@@ -26,14 +28,14 @@ export function createLocalNetworkHint(region) {
   void region?.then((selected) => (mayNeedPermission = !isOriginInRegion(selected)));
   return () => {
     if (!mayNeedPermission || !permission || permission.state === "granted") return "";
-    if (permission.state === "denied") return "This browser denies this page Local Network Access, which servers in your company's network need. Allow it in the site's settings.";
-    return performance.now() - startTime < promptDelayMs ? "" : "If the browser asks for Local Network Access, allow it: the servers may be in your company's network.";
+    if (permission.state === "denied") return translate("local_network_servers");
+    return performance.now() - startTime < promptDelayMs ? "" : translate("local_network_prompt");
   };
 }
 
 /** Returns why colleagues in this office may be unreachable, or "". */
 export function describeLocalNetworkDenial() {
-  return permission?.state === "denied" ? "This browser denies this page Local Network Access, so it may not reach colleagues in your office. Allow it in the site's settings." : "";
+  return permission?.state === "denied" ? translate("local_network_peers") : "";
 }
 
 /**
@@ -49,7 +51,7 @@ export async function moveToServerIfBlocked(region, getParameters) {
   if (!permission || isOriginInRegion(selected) || serverURLs.length === 0) return;
   const moveIfBlocked = async () => {
     if (permission?.state !== "denied" || (await Promise.any(serverURLs.map((url) => pingServer(url))).catch(() => false))) return;
-    location.replace(`${serverURLs[0]}${location.pathname}#${new URLSearchParams({ ...Object.fromEntries(linkParameters), ...getParameters?.() })}`);
+    location.replace(formatPageLink(serverURLs[0] + location.pathname, new URLSearchParams({ ...Object.fromEntries(linkParameters), ...getParameters?.() })));
   };
   permission.addEventListener("change", moveIfBlocked);
   await moveIfBlocked();

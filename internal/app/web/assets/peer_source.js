@@ -5,6 +5,7 @@ import { getBackupTime } from "./backup.js";
 import { createWorker, getPeerPath, loadWorker } from "./core_loading.js";
 import { FramePlayer } from "./frame_player.js";
 import { liveText } from "./live_text.js";
+import { formatPercent, translate } from "./messages.js";
 import { hostPeerLinks } from "./peer_links.js";
 import { getClockLeadMs } from "./playback_clock.js";
 import { shuffleServers } from "./regions.js";
@@ -17,8 +18,8 @@ const trafficWindowMs = 3000;
 const leaveTimeoutMs = 1000;
 /** @type {Record<string, string>} */
 const waitMessages = {
-  queue: "The server has not admitted this page yet. This page starts playing by itself.",
-  egress_cap: "No colleague can supply this page, and the server has no budget for it. It starts playing by itself.",
+  queue: translate("wait_queue"),
+  egress_cap: translate("wait_egress_cap"),
 };
 
 export class PeerSource {
@@ -28,7 +29,7 @@ export class PeerSource {
   refusal = "";
   description = "";
   backupTime = Infinity;
-  backupReason = "This page is still loading its program.";
+  backupReason = translate("source_loading");
   #regionName = "";
   #region;
   #uploadLimit = -1;
@@ -125,7 +126,7 @@ export class PeerSource {
   async #startWorker(handleEvent, signal) {
     const region = await this.#region;
     this.#regionName = region.name;
-    const noteFailure = () => (this.interruption = "The server does not answer. This page tries again by itself.");
+    const noteFailure = () => (this.interruption = translate("server_silent"));
     const { response, worker, failure } = await retry(() => loadWorker(region, () => this.#unusedWorkers.pop() ?? createWorker(workerPath)), noteFailure, signal);
     [this.#worker, this.#serverList] = [worker, response];
     this.#serverURLs = shuffleServers(region).filter(Boolean);
@@ -172,7 +173,7 @@ export class PeerSource {
   #handleFailure(cause) {
     this.#stopWorker();
     this.backupTime = -Infinity;
-    this.backupReason = `This page cannot receive from colleagues. ${formatError(cause)}`;
+    this.backupReason = `${translate("source_no_peers")} ${formatError(cause)}`;
     this.interruption = this.backupReason;
   }
 
@@ -186,8 +187,8 @@ export class PeerSource {
     this.#configRequestCount = status.config_request_count;
     if (isJoined || status.view.phase === "ended") this.meeting = /** @type {import("./attendee_view.js").MeetingView} */ (status.view);
     this.backupTime = isJoined ? Infinity : Math.min(this.backupTime, getBackupTime());
-    this.backupReason = "This page cannot open a WebSocket to the servers.";
-    this.interruption = (isJoined && !status.are_servers_silent) || !this.meeting ? "" : `No server in ${this.#regionName} answers. This page tries again by itself.`;
+    this.backupReason = translate("source_no_websocket");
+    this.interruption = (isJoined && !status.are_servers_silent) || !this.meeting ? "" : translate("region_silent", { region: this.#regionName });
     this.refusal = waitMessages[status.wait_reason] ?? "";
     this.player.isConnected = this.meeting !== undefined && this.refusal === "";
     this.description = this.#describeTraffic(status);
@@ -204,8 +205,8 @@ export class PeerSource {
     const peerBytes = status.peer_bytes - earlier.peer_bytes;
     const percent = Math.round((100 * peerBytes) / Math.max(peerBytes + status.server_bytes - earlier.server_bytes, 1));
     if (percent === 0 && (status.state !== "joined" || status.are_servers_silent)) return "";
-    const receiving = percent > 0 ? `${percent}% received from colleagues` : `Receiving from a server in ${this.#regionName}`;
+    const source = percent > 0 ? translate("source_peers", { share: formatPercent(percent / 100) }) : translate("source_region", { region: this.#regionName });
     const count = status.consumer_count;
-    return count > 0 ? `${receiving}, sharing with ${count} ${count === 1 ? "colleague" : "colleagues"}` : receiving;
+    return count > 0 ? translate("source_consumers", { source, count }) : source;
   }
 }

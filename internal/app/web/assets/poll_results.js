@@ -1,11 +1,12 @@
 // A poll's results, for attendees, speakers and the console.
 
 import { createElement } from "./dom.js";
+import { formatNumber, formatPercent, translate } from "./messages.js";
 import { setContent, syncChildren } from "./widgets.js";
 
 /** @param {number} count */
 export function formatVoteCount(count) {
-  return `${count.toLocaleString("en")} ${count === 1 ? "vote" : "votes"}`;
+  return translate("vote_count", { count });
 }
 
 /**
@@ -26,10 +27,11 @@ export function renderPollResults(container, options, counts) {
   const totalCount = counts?.reduce((sum, count) => sum + count, 0) ?? 0;
   const createBar = () => createElement("p", "", createUserText("span"), createElement("span", ""));
   syncChildren(container, [...options.keys()], (index) => `result ${index}`, createBar, (bar, index) => {
-    const share = `${Math.round((100 * (counts?.[index] ?? 0)) / Math.max(totalCount, 1))}%`;
+    const percent = Math.round((100 * (counts?.[index] ?? 0)) / Math.max(totalCount, 1));
+    const share = `${percent}%`;
     if (bar.style.getPropertyValue("--share") !== share) bar.style.setProperty("--share", share);
     setContent(bar.children[0], { text: options[index] });
-    setContent(bar.children[1], { text: counts ? `${share} (${counts[index].toLocaleString("en")})` : "" });
+    setContent(bar.children[1], { text: counts ? `${formatPercent(percent / 100)} (${formatNumber(counts[index])})` : "" });
   });
   return totalCount;
 }

@@ -2,6 +2,7 @@
 
 import { createOutbox, loadSubmissions, updateSubmissions } from "./audience_memory.js";
 import { getElement, setText } from "./dom.js";
+import { translate } from "./messages.js";
 import { originStorage, tabStorage } from "./storage.js";
 import { createRandomID } from "./submitter.js";
 
@@ -10,8 +11,8 @@ const draftKey = "question_draft";
 
 /** @param {import("./outbox.js").RequestState} request */
 function describeRequest({ outcome, reason }) {
-  if (outcome === "sending") return reason ? `Still sending. ${reason}` : "Sending";
-  return `${outcome === "refused" ? "Your question was not received." : "Your question was not confirmed, but the producers may still get it."} ${reason}`;
+  if (outcome === "sending") return reason ? `${translate("still_sending")} ${reason}` : translate("sending");
+  return `${outcome === "refused" ? translate("question_refused") : translate("question_unknown")} ${reason}`;
 }
 
 /**
@@ -93,7 +94,7 @@ export class QuestionForm {
 
   #showReceipt() {
     [this.#nonce, this.#input.value, this.#hasLateReceipt] = ["", "", !this.#acceptsQuestions];
-    setText("question-status", "Your question was received. Others see it if a producer publishes it.");
+    setText("question-status", translate("question_received"));
   }
 
   /**
@@ -107,10 +108,10 @@ export class QuestionForm {
     this.#input.readOnly = this.#anonymous.disabled = request?.outcome === "sending";
     if (request) setText("question-status", describeRequest(request));
     const remainingCount = maxCharacterCount - [...this.#input.value.trim()].length;
-    const limit = remainingCount < 0 ? `${-remainingCount} characters too many.` : `${remainingCount} characters left.`;
+    const limit = remainingCount < 0 ? translate("question_characters_over", { count: -remainingCount }) : translate("question_characters_left", { count: remainingCount });
     this.#input.setCustomValidity(remainingCount < 0 ? limit : "");
-    const author = this.#anonymous.checked ? "Your name is not stored or shown." : `You ask as ${this.#participantName}.`;
-    setText("question-note", `${author} ${acceptsQuestions === false ? "Questions are closed." : limit}`);
+    const author = this.#anonymous.checked ? translate("question_no_name") : translate("question_author", { name: this.#participantName });
+    setText("question-note", `${author} ${acceptsQuestions === false ? translate("questions_closed") : limit}`);
     this.#form.hidden = !acceptsQuestions && this.#input.value === "" && !this.#hasLateReceipt;
     return !this.#form.hidden;
   }

@@ -2,8 +2,10 @@
 
 import { formatError, getJSON, isPermanentError, registerLinkWorker, RequestError, retry, sendRequest, sleep, token } from "./api.js";
 import { setText } from "./dom.js";
+import { bindPageLanguage } from "./languages.js";
 import { watchLinkExpiry } from "./link_expiry.js";
 import { moveToServerIfBlocked } from "./local_network.js";
+import { translate } from "./messages.js";
 import { selectRegion, shuffleServers } from "./regions.js";
 import { ReplayPlayer } from "./replay_player.js";
 
@@ -88,7 +90,7 @@ async function startPage(player) {
   if (!token) throw new Error("open the personal link from your invitation, or sign in again");
   /** @type {import("./attendee.js").Meeting} */
   const meeting = await retry(() => getJSON("/api/replay"), (error) => setText("notice", formatError(error)));
-  document.title = `${meeting.name} – replay`;
+  document.title = translate("replay_title", { title: meeting.name });
   setText("title", meeting.name);
   registerLinkWorker();
   void watchLinkExpiry(meeting, () => getJSON("/api/replay")); // The next check of the source ends the playback.
@@ -97,6 +99,7 @@ async function startPage(player) {
   await playReplay(player, [...new Set([region, ...meeting.regions].flatMap(shuffleServers))]);
 }
 
+bindPageLanguage();
 const player = new ReplayPlayer();
 startPage(player).catch((error) => {
   player.clearSource();

@@ -1,6 +1,8 @@
 // The replay's video element, with its chapters and captions.
 
 import { createElement, getElement, setVisible } from "./dom.js";
+import { getCaptionLabel, getChosenLanguage, setChosenLanguage } from "./languages.js";
+import { translate } from "./messages.js";
 import { tabStorage } from "./storage.js";
 
 const viewingStateKey = "replay_state";
@@ -18,15 +20,6 @@ const viewingStateKey = "replay_state";
  * @param {number} seconds
  */
 const formatPosition = (seconds) => new Date(1000 * seconds).toISOString().slice(11, 19).replace(/^(00:)?0?/, "");
-
-/** @param {string} language */
-function getLanguageName(language) {
-  try {
-    return new Intl.DisplayNames([language], { type: "language" }).of(language) ?? language;
-  } catch {
-    return language;
-  }
-}
 
 export class ReplayPlayer {
   video = getElement("video", HTMLVideoElement);
@@ -47,7 +40,10 @@ export class ReplayPlayer {
     for (const name of ["timeupdate", "seeking", "play", "pause"]) video.addEventListener(name, () => this.#saveState());
     // A new source starts at the default rate.
     video.addEventListener("ratechange", () => video.defaultPlaybackRate === video.playbackRate || (video.defaultPlaybackRate = video.playbackRate));
-    this.#select.addEventListener("change", () => this.#showCaptions(this.#select.value));
+    this.#select.addEventListener("change", () => {
+      setChosenLanguage("caption", this.#select.value);
+      this.#showCaptions(this.#select.value);
+    });
     video.textTracks.addEventListener("change", () => this.#showCaptions(this.#getCaptionLanguage()));
     addEventListener("pagehide", () => {
       if (this.#digest) tabStorage.setItem(viewingStateKey, JSON.stringify({ digest: this.#digest, resumeState: this.#resumeState, language: this.#select.value }));
@@ -60,15 +56,15 @@ export class ReplayPlayer {
    * @param {Playback} playback
    */
   setSource(serverURL, { digest, video_path: videoPath, chapters, captions }) {
-    let shownLanguage = this.#getCaptionLanguage();
+    let shownLanguage = this.#digest ? this.#getCaptionLanguage() : getChosenLanguage("caption");
     const beforeReload = this.#digest ? undefined : JSON.parse(tabStorage.getItem(viewingStateKey) ?? "{}");
     if (beforeReload?.digest === digest) [this.#resumeState, shownLanguage] = [beforeReload.resumeState, beforeReload.language];
     this.#digest = digest;
-    const labels = captions.map(({ language, is_automatic: isAutomatic }) => getLanguageName(language) + (isAutomatic ? " (automatic)" : ""));
+    const labels = captions.map(({ language, is_automatic: isAutomatic }) => getCaptionLabel(language, isAutomatic));
     this.video.replaceChildren(...captions.map(({ language, path }, index) => {
       return Object.assign(createElement("track", ""), { kind: "captions", srclang: language, label: labels[index], src: serverURL + path });
     }));
-    this.#select.replaceChildren(new Option("Captions: off", ""), ...captions.map(({ language }, index) => new Option(`Captions: ${labels[index]}`, language)));
+    this.#select.replaceChildren(new Option(translate("captions_off"), ""), ...captions.map(({ language }, index) => new Option(translate("captions_in", { language: labels[index] }), language)));
     this.#showCaptions(shownLanguage);
     this.video.src = serverURL + videoPath;
     if (JSON.stringify(chapters) !== JSON.stringify(this.#chapters)) this.#renderChapters(chapters);

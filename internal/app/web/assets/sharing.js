@@ -2,6 +2,7 @@
 
 import { retry, sendRequest } from "./api.js";
 import { getElement } from "./dom.js";
+import { formatNumber, translate } from "./messages.js";
 import { originStorage } from "./storage.js";
 
 const storageKey = "sharing";
@@ -48,6 +49,13 @@ export function restrictStoredSharing(choice) {
   if (choice && choice !== "unlimited" && loadChoice() !== serverOnlyValue) originStorage.setItem(storageKey, choice in uploadLimits || choice === serverOnlyValue ? choice : "off");
 }
 
+/** Names the options of #upload-limit that are a rate. */
+export function labelUploadLimits() {
+  for (const option of getElement("upload-limit", HTMLSelectElement).options) {
+    if (uploadLimits[option.value]) option.text = translate("sharing_limit", { rate: `${formatNumber(uploadLimits[option.value] / 1e6)} Mbit/s` });
+  }
+}
+
 function isMetered() {
   return Boolean(isPhone || connection?.saveData || connection?.type === "cellular");
 }
@@ -82,7 +90,7 @@ export class SharingControl {
       wasMetered = isMetered();
       this.#select.value = wasMetered && choice !== serverOnlyValue ? "off" : choice;
     };
-    this.#select.add(new Option("Sharing: off, servers only", serverOnlyValue));
+    this.#select.add(new Option(translate("sharing_server_only"), serverOnlyValue));
     applyNetwork();
     // The event also reports each new estimate of the link's speed.
     connection?.addEventListener("change", () => {

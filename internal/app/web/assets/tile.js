@@ -1,6 +1,7 @@
 // A video with a name label.
 
 import { createElement, getInitials } from "./dom.js";
+import { translate } from "./messages.js";
 
 export class Tile {
   video = createElement("video", "");
@@ -36,7 +37,7 @@ export class Tile {
  * @param {number | undefined} speakerID
  */
 export function getSpeakerName(speakerNames, speakerID) {
-  return speakerID ? (speakerNames?.[speakerID] ?? `Speaker ${speakerID}`) : "";
+  return speakerID ? (speakerNames?.[speakerID] ?? translate("speaker_number", { id: String(speakerID) })) : "";
 }
 
 /**

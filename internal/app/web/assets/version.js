@@ -1,5 +1,7 @@
 // Compares the protocol versions of an agent and the servers.
 
+import { translate } from "./messages.js";
+
 // A program of this version does not state it.
 const unstatedVersion = 2;
 
@@ -10,5 +12,5 @@ const unstatedVersion = 2;
  */
 export function describeVersionMismatch(agentVersion = unstatedVersion, serverVersion = unstatedVersion) {
   if (agentVersion === serverVersion) return "";
-  return `The agent on this computer has protocol version ${agentVersion}, and the servers have version ${serverVersion}.`;
+  return translate("agent_version", { agentVersion, serverVersion });
 }

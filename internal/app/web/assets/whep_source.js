@@ -3,6 +3,7 @@
 import { formatError, isPermanentError, RequestError, retry, sleep, streamState } from "./api.js";
 import { liveText } from "./live_text.js";
 import { probeMediaPath } from "./media_probe.js";
+import { translate } from "./messages.js";
 import { OutageTimer } from "./outage_timer.js";
 import { PathLossMonitor } from "./path_loss.js";
 import { PingMonitor } from "./ping_monitor.js";
@@ -194,7 +195,7 @@ export class ServerSource extends EndpointSource {
   get description() {
     const reason = this.#versionMismatch || this.reason;
     if (this.interruption && !this.player.isConnected) return reason;
-    return this.#regionName && `Playing from a server in ${this.#regionName}. ${reason}`;
+    return this.#regionName && `${translate("source_backup", { region: this.#regionName })} ${reason}`;
   }
 
   /** @param {AbortSignal} signal */
@@ -207,7 +208,7 @@ export class ServerSource extends EndpointSource {
     this.outageTimer = new OutageTimer(this.player, signal);
     const handleFailure = (/** @type {unknown} */ error) => {
       const hasAnswered = error instanceof RequestError || error instanceof MediaPathError;
-      this.interruption = hasAnswered ? formatError(error) : "The server does not answer. This page tries again by itself.";
+      this.interruption = hasAnswered ? formatError(error) : translate("server_silent");
     };
     const attempt = async () => {
       const url = await findAnsweringServer([...this.#urls.slice(this.#nextServerIndex), ...this.#urls.slice(0, this.#nextServerIndex)]);

@@ -22,6 +22,19 @@ type Attendee struct {
 	IsSupplying bool
 	// PublicIP is set only with AddressHidden and without a Site. It then names the office.
 	PublicIP netip.Addr
+	Delivery Delivery
+}
+
+// Delivery is one device's part of SiteStatistics.SumDelivery.
+type Delivery struct {
+	owed.Counts
+	// FirstReport tells the devices of a person apart.
+	FirstReport clock.Instant
+}
+
+func (delivery *Delivery) addReport(now clock.Instant, counts owed.Counts) {
+	delivery.FirstReport = cmp.Or(delivery.FirstReport, now)
+	delivery.Add(counts)
 }
 
 // audience counts what the attendees of each site are owed and have played.
@@ -33,10 +46,11 @@ type audience struct {
 
 // presence is a client's part in the audience, to which it belongs from its first report on, admitted or not.
 type presence struct {
-	expiry  clock.Instant
-	cursor  owed.Cursor
-	recent  recentCounts
-	peering wire.Peering
+	expiry   clock.Instant
+	cursor   owed.Cursor
+	recent   recentCounts
+	peering  wire.Peering
+	delivery Delivery
 	// usesWHEP is the last wire.Reception.IsForwarded.
 	usesWHEP bool
 	// hasLeft is true from a Goodbye until the next Join.
@@ -72,6 +86,7 @@ func (audience *audience) noteReport(attendee *client, join *wire.Join, report *
 		} else {
 			attendee.site.Playout.Add(counts)
 		}
+		attendee.presence.delivery.addReport(audience.now, counts)
 		attendee.presence.recent.addCounts(audience.now, counts)
 	}
 }
@@ -88,7 +103,7 @@ func (cell *Cell) HandleSources(_ clock.Instant, sources owed.Sources) {
 func (attendee *client) describeAttendee() Attendee {
 	described := Attendee{
 		Subject: attendee.subject, Name: attendee.name, Site: attendee.site.Name, Sharing: attendee.getSharing(),
-		IsSupplying: attendee.presence.peering == wire.Uploading,
+		IsSupplying: attendee.presence.peering == wire.Uploading, Delivery: attendee.presence.delivery,
 	}
 	if described.Sharing == AddressHidden && described.Site == "" {
 		described.PublicIP = cmp.Or(attendee.observed.ip, attendee.publicAddress.Addr())
@@ -105,7 +120,7 @@ func (cell *Cell) AppendAttendees(now clock.Instant, attendees []Attendee) []Att
 	}
 	for _, viewer := range cell.viewerList {
 		claims := &viewer.config.Claims
-		attendees = append(attendees, Attendee{Subject: claims.Subject, Name: claims.Name, Site: viewer.site.Name, Sharing: NoAgent})
+		attendees = append(attendees, Attendee{Subject: claims.Subject, Name: claims.Name, Site: viewer.site.Name, Sharing: NoAgent, Delivery: viewer.delivery})
 	}
 	return attendees
 }

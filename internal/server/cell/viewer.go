@@ -77,13 +77,14 @@ func (refusal *ViewerRefusal) Error() string { return refusal.Reason }
 
 // Viewer is an admitted browser.
 type Viewer struct {
-	cell    *cellState
-	config  ViewerConfig
-	site    *SiteStatistics
-	playout *playout.Playout
-	account egress.Account
-	cursor  owed.Cursor
-	recent  recentCounts
+	cell     *cellState
+	config   ViewerConfig
+	site     *SiteStatistics
+	playout  *playout.Playout
+	account  egress.Account
+	cursor   owed.Cursor
+	recent   recentCounts
+	delivery Delivery
 
 	level, maxLevel stripe.Level
 	isCongested     bool

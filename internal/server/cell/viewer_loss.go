@@ -45,5 +45,6 @@ func (viewers *viewerSet) addViewerReception(viewer *Viewer, reception wire.Rece
 	lostCount := min(viewer.lostAudioCount, counts.AudioOnTimeChunks)
 	viewer.lostAudioCount, counts.AudioOnTimeChunks = viewer.lostAudioCount-lostCount, counts.AudioOnTimeChunks-lostCount
 	viewer.site.Sent.Add(counts)
+	viewer.delivery.addReport(viewers.now, counts)
 	viewer.recent.addCounts(viewers.now, counts)
 }

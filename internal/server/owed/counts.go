@@ -27,6 +27,17 @@ func (counts *Counts) Add(other Counts) {
 	counts.MainOnTimeMilliseconds += other.MainOnTimeMilliseconds
 }
 
+// GetGrowthSince returns the growth since previous. A count below its previous value has not grown.
+func (counts *Counts) GetGrowthSince(previous Counts) Counts {
+	subtract := func(count, earlier uint64) uint64 { return count - min(count, earlier) }
+	return Counts{
+		AudioOwedChunks: subtract(counts.AudioOwedChunks, previous.AudioOwedChunks), AudioOnTimeChunks: subtract(counts.AudioOnTimeChunks, previous.AudioOnTimeChunks),
+		PictureOwedMilliseconds:   subtract(counts.PictureOwedMilliseconds, previous.PictureOwedMilliseconds),
+		PictureOnTimeMilliseconds: subtract(counts.PictureOnTimeMilliseconds, previous.PictureOnTimeMilliseconds),
+		MainOnTimeMilliseconds:    subtract(counts.MainOnTimeMilliseconds, previous.MainOnTimeMilliseconds),
+	}
+}
+
 // Cursor is the position in one attendee's reports. The zero value precedes the first.
 type Cursor struct {
 	clockID uint16

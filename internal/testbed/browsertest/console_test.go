@@ -166,6 +166,7 @@ func TestProducerRunsAMeetingFromTheConsole(t *testing.T) {
 func checkReportPage(t *testing.T, page *page) {
 	t.Helper()
 	page.waitForText("#attendees", "stayer@example.com")
+	page.waitForTrue(`/Good sessions\s+\d/.test(document.querySelector("#tiles").innerText)`)
 	page.waitForText("#attendee-count", "Showing 2 of 2")
 	page.waitForText("#scopes", markupName)
 	page.waitForText("#alerts", "Server europe-1 did not answer")

@@ -13,6 +13,9 @@ import (
 // The console may miss a share by baseTolerance plus relativeTolerance of what the checker counts as missed.
 const baseTolerance, relativeTolerance = 0.02, 0.1
 
+// The console's sessions include the warmup, so it may judge a few that are near the limit differently.
+const sessionTolerance = 0.1
+
 func cutBackbone(simulation *simulator.Simulation, isOn bool) {
 	simulation.GetNetwork().SetPartitioned(north, south, isOn)
 	simulation.GetNetwork().SetPartitioned(south, north, isOn)
@@ -80,6 +83,9 @@ func TestConsoleAgreesWithTheCheckerUnderFaults(t *testing.T) {
 				checkShare("audio_on_time", *row.AudioOnTime, expected.AudioOnTime)
 				checkShare("picture_on_time", *row.VideoOnTime, expected.PictureOnTime)
 				checkShare("main_on_time", 1-*row.ReducedShare, expected.MainOnTime)
+				if math.Abs(*row.GoodSessionShare-float64(expected.GoodSessionShare)) > sessionTolerance {
+					t.Errorf("good_session_share of %s is %.2f in the console, expected the checker's %.2f", region, *row.GoodSessionShare, expected.GoodSessionShare)
+				}
 				if row.PeakCount != expected.AttendeeCount {
 					t.Errorf("peak audience of %s is %d, expected %d", region, row.PeakCount, expected.AttendeeCount)
 				}

@@ -41,7 +41,7 @@ func (report *Report) writeSitesCSV(output io.Writer) error {
 	for _, index := range reasonColumns {
 		header = append(header, report.Reasons[index].Key)
 	}
-	records := [][]string{append(header, "warnings", "whep_audio_sent", "whep_video_sent")}
+	records := [][]string{append(header, "warnings", "whep_audio_sent", "whep_video_sent", "good_session_share")}
 	for _, row := range append([]Row{report.Total}, report.Rows...) {
 		scope, site, warnings := "region", "", ""
 		if row.Site != nil {
@@ -57,7 +57,7 @@ func (report *Report) writeSitesCSV(output io.Writer) error {
 		for _, index := range reasonColumns {
 			record = append(record, formatCount(row.ReasonCounts[index]))
 		}
-		records = append(records, append(record, warnings, formatShare(row.WHEPAudioSent), formatShare(row.WHEPVideoSent)))
+		records = append(records, append(record, warnings, formatShare(row.WHEPAudioSent), formatShare(row.WHEPVideoSent), formatShare(row.GoodSessionShare)))
 	}
 	return csvtable.Write(output, records)
 }

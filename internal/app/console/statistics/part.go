@@ -54,6 +54,8 @@ type AttendeeRecord struct {
 	SupplyingSeconds uint32                    `json:"supplying_seconds,omitempty"`
 	// PublicIP is the last valid cell.Attendee.PublicIP.
 	PublicIP netip.Addr `json:"public_ip,omitzero"`
+	// Session is zero in a Part that was stored without it.
+	Session Session `json:"session,omitzero"`
 }
 
 // Actions is the producers' actions, from the oldest, and the speakers that they name.

@@ -87,6 +87,13 @@ func (people audience) addRecord(part *Part, added *AttendeeRecord) {
 	for index, seconds := range added.Seconds {
 		record.Seconds[index] += seconds
 	}
+	if len(record.Spans) > 0 && len(added.Spans) > 0 && part.FirstSecond+added.Spans[0][0] < record.Spans[0][0] {
+		later := record.Session
+		record.Session = added.Session
+		record.Session.appendSession(later)
+	} else {
+		record.Session.appendSession(added.Session)
+	}
 	for _, span := range added.Spans {
 		record.Spans = append(record.Spans, Span{part.FirstSecond + span[0], part.FirstSecond + span[1]})
 	}

@@ -10,6 +10,7 @@ import (
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/recording"
 	"example.com/meshrelay/internal/server/cell"
+	"example.com/meshrelay/internal/server/owed"
 )
 
 const (
@@ -88,7 +89,8 @@ type Recorder struct {
 	part  Part
 	// previous holds the cumulative counters of the last sample, and recent the growth in each of the last samples.
 	previous        Windows
-	previousOwed    Counts
+	previousOwed    owed.Counts
+	devices         deviceMeter
 	recent          []Windows
 	attendeeIndexes map[attendeeKey]int
 	// unservedSeconds is, by subject, how long a page has been open in the live meeting without playing.
@@ -101,7 +103,7 @@ type Recorder struct {
 
 // NewRecorder returns the recorder of a new run in a deployment of regions. The cells' counters must start at 0.
 func NewRecorder(period Period, regions []string, region, server string) *Recorder {
-	return &Recorder{attendeeIndexes: map[attendeeKey]int{}, part: Part{
+	return &Recorder{attendeeIndexes: map[attendeeKey]int{}, devices: deviceMeter{}, part: Part{
 		Header: Header{Version: FormatVersion, PartID: PartID{Period: period, Server: server, Run: rand.Text()}, Region: region},
 		Body:   Body{Sites: map[string]Timeline{}, RecordingFaultSeconds: map[string]uint64{}, Regions: regions},
 	}}
@@ -164,12 +166,12 @@ func mergeDevices(sample *Sample) (people, unserved []cell.Attendee) {
 	return append(people, unserved...), unserved
 }
 
-// addUnservedPages adds to growth what the pages that no cell feeds have missed.
-func (recorder *Recorder) addUnservedPages(sample *Sample, pages []cell.Attendee, growth *Windows) {
-	var missed Counts
+// addUnservedPages adds to growth and sessions what the pages that no cell feeds have missed.
+func (recorder *Recorder) addUnservedPages(sample *Sample, pages []cell.Attendee, growth *Windows, sessions map[attendeeKey]Session) {
+	var missed owed.Counts
 	if len(sample.Cells) > 0 {
-		total := convertSent(sample.Cells[0].OwedToEach)
-		missed, recorder.previousOwed = total.getGrowthSince(recorder.previousOwed), total
+		total := sample.Cells[0].OwedToEach
+		missed, recorder.previousOwed = total.GetGrowthSince(recorder.previousOwed), total
 	}
 	previous := recorder.unservedSeconds
 	recorder.unservedSeconds = map[string]int{}
@@ -179,8 +181,9 @@ func (recorder *Recorder) addUnservedPages(sample *Sample, pages []cell.Attendee
 	for _, page := range pages {
 		recorder.unservedSeconds[page.Subject] = previous[page.Subject] + 1
 		if previous[page.Subject] >= pageStartSeconds {
-			growth.Total.Counts.Add(missed)
-			growth.addSite(page.Site, Window{Counts: missed})
+			growth.Total.Counts.Add(convertSent(missed))
+			growth.addSite(page.Site, Window{Counts: convertSent(missed)})
+			sessions[attendeeKey{page.Subject, page.Site}] = newSession(missed)
 		}
 	}
 }
@@ -191,7 +194,8 @@ func (recorder *Recorder) AddSample(sample Sample) {
 	defer recorder.mutex.Unlock()
 	growth := recorder.takeGrowth(sample.Cells)
 	people, unserved := mergeDevices(&sample)
-	recorder.addUnservedPages(&sample, unserved, &growth)
+	sessions := recorder.devices.takeGrowth(sample.Tick, sample.Attendees)
+	recorder.addUnservedPages(&sample, unserved, &growth, sessions)
 	for _, person := range people {
 		growth.addSite(person.Site, Window{Counts: Counts{AttendeeSeconds: 1}, People: People{}.appendPerson(person.Subject, person.Sharing)})
 	}
@@ -199,14 +203,14 @@ func (recorder *Recorder) AddSample(sample Sample) {
 	recorder.recent = append(recorder.recent, growth)
 	recorder.recent = slices.Delete(recorder.recent, 0, max(len(recorder.recent)-WindowSeconds, 0))
 	if sample.IsLive {
-		recorder.addLiveSample(&sample, &growth, people)
+		recorder.addLiveSample(&sample, &growth, people, sessions)
 	} else if part := &recorder.part; len(part.LiveSpans) > 0 && !part.HasEnded {
 		part.HasEnded = true
 		part.Sequence++
 	}
 }
 
-func (recorder *Recorder) addLiveSample(sample *Sample, growth *Windows, people []cell.Attendee) {
+func (recorder *Recorder) addLiveSample(sample *Sample, growth *Windows, people []cell.Attendee, sessions map[attendeeKey]Session) {
 	part := &recorder.part
 	if recorder.tickOrigin == 0 {
 		// A Part without samples shows that this region had no audience, and has not lost its figures.
@@ -237,11 +241,11 @@ func (recorder *Recorder) addLiveSample(sample *Sample, growth *Windows, people 
 		part.RecordingFaultSeconds[sample.Recording.String()]++
 	}
 	for _, person := range people {
-		recorder.addPresence(person, second-part.FirstSecond)
+		recorder.addPresence(person, second-part.FirstSecond, sessions[attendeeKey{person.Subject, person.Site}])
 	}
 }
 
-func (recorder *Recorder) addPresence(attendee cell.Attendee, second int64) {
+func (recorder *Recorder) addPresence(attendee cell.Attendee, second int64, played Session) {
 	part, key := &recorder.part, attendeeKey{attendee.Subject, attendee.Site}
 	index, isKnown := recorder.attendeeIndexes[key]
 	if !isKnown {
@@ -255,6 +259,7 @@ func (recorder *Recorder) addPresence(attendee cell.Attendee, second int64) {
 	record := &part.Attendees[index]
 	record.Spans = appendSecond(record.Spans, second)
 	record.Seconds[attendee.Sharing]++
+	record.Session.appendSession(played)
 	record.PublicIP = cmp.Or(attendee.PublicIP, record.PublicIP)
 	if attendee.IsSupplying {
 		record.SupplyingSeconds++

@@ -72,6 +72,8 @@ type Row struct {
 	// PersonCount counts distinct subjects, and ReasonCounts divides it by Reason.
 	PersonCount  int               `json:"person_count"`
 	ReasonCounts [len(reasons)]int `json:"reason_counts"`
+	// GoodSessionShare omits the people who were owed nothing, and is nil without others.
+	GoodSessionShare *float64 `json:"good_session_share"`
 	// PeakCount is the most people who were present at once.
 	PeakCount      int    `json:"peak_count"`
 	DeliveredBytes uint64 `json:"delivered_bytes"`
@@ -91,6 +93,8 @@ type AttendeeRow struct {
 	SupplyingSeconds uint32 `json:"supplying_seconds"`
 	// ReasonIndex is an index of Report.Reasons.
 	ReasonIndex int `json:"reason_index"`
+	// HasGoodSession is nil for a person who was owed nothing.
+	HasGoodSession *bool `json:"has_good_session"`
 }
 
 // Report is the result of one Period.
@@ -231,7 +235,7 @@ func (report *Report) addRegion(parts []*Part, region string, regionParts []*Par
 			seconds := record.getPresentSeconds(report.End.Unix() - report.Start.Unix())
 			report.Attendees = append(report.Attendees, AttendeeRow{
 				Region: region, Site: site, Subject: subject, Name: record.Name, Seconds: seconds,
-				SupplyingSeconds: min(record.SupplyingSeconds, seconds), ReasonIndex: record.getReasonIndex(),
+				SupplyingSeconds: min(record.SupplyingSeconds, seconds), ReasonIndex: record.getReasonIndex(), HasGoodSession: record.Session.isGood(),
 			})
 		}
 	}
@@ -249,7 +253,7 @@ func buildRow(parts []*Part, scope Scope, people audience, capShare float64) Row
 		total.Add(byRegion[region])
 	}
 	row := Row{
-		Region: scope.Region, Site: scope.Site, PersonCount: len(people),
+		Region: scope.Region, Site: scope.Site, PersonCount: len(people), GoodSessionShare: people.getGoodSessionShare(),
 		Figures:        selected.getFigures(capShare, selected.firstSecond, selected.lastSecond+1, byRegion),
 		DeliveredBytes: total[DeliveredBytes], EgressBytes: total[EgressBytes], RefusalCount: total[Refusals], RecordingFaults: []string{},
 	}

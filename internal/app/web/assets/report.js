@@ -9,18 +9,26 @@ import { renderAlerts, renderLog, renderTable, renderTiles } from "./widgets.js"
 const { formatCount, formatDuration, formatShare, formatWithPrefix } = figures;
 // The CSV file has the rest.
 const maxAttendeeRowCount = 200;
+// Microsoft's guide to call quality allows 3% of poor streams.
+const minGoodSessionShare = 0.97;
 const fileNames = ["sites", "attendees"];
 
 /**
  * @typedef {{meeting: string, rehearsal: string}} Period
- * @typedef {import("./figures.js").Figures & {region: string, site: string | null, person_count: number, peak_count: number, reason_counts: number[],
+ * @typedef {import("./figures.js").Figures & {region: string, site: string | null, person_count: number, peak_count: number, good_session_share: number | null, reason_counts: number[],
  *     delivered_bytes: number, egress_bytes: number, refusal_count: number, recording_faults: string[]}} Row
- * @typedef {{region: string, site: string, subject: string, name: string, seconds: number, supplying_seconds: number, reason_index: number}} Attendee
+ * @typedef {{region: string, site: string, subject: string, name: string, seconds: number, supplying_seconds: number, reason_index: number, has_good_session: boolean | null}} Attendee
  * @typedef {Period & {start?: string, end: string, cap_share: number, raised_cap_share: number, reasons: import("./console_api.js").Reason[], total: Row, rows: Row[], attendees: Attendee[],
  *     timeline: import("./chart.js").Point[], warnings: string[], advice: string[], log: import("./widgets.js").LogEntry[] | null, speakers: {id: number, name: string}[] | null}} Report
  */
 
 const dateFormat = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "short" });
+
+/**
+ * @param {Row} row
+ * @returns {import("./figures.js").Value}
+ */
+const describeSessions = ({ good_session_share: share }) => ({ text: formatShare(share), tone: share === null ? "" : share >= minGoodSessionShare ? "good" : "warning" });
 
 /** @param {Report} report */
 function renderTotals({ total, cap_share, reasons }) {
@@ -28,6 +36,7 @@ function renderTotals({ total, cap_share, reasons }) {
   renderTiles([
     { title: "People", value: { text: formatCount(total.person_count) }, detail: `Peak audience ${formatCount(total.peak_count)}` },
     { title: "Server egress", value: { text: formatWithPrefix(total.egress_bytes, "B"), tone: figures.describeCapUse(total).tone }, detail: figures.describeCap(total, cap_share) },
+    { title: "Good sessions", value: describeSessions(total), detail: "People with a prompt start, and 99% of audio and video on time" },
     { title: "Audio on time", value: figures.describeAudio(total), detail: `${formatWithPrefix(total.delivered_bytes, "B")} of media delivered${figures.formatSentDetail(total.whep_audio_sent)}` },
     { title: "Video on time", value: figures.describeVideo(total), detail: `${formatShare(total.reduced_share)} without main video${figures.formatSentDetail(total.whep_video_sent)}` },
     { title: "Refusals", value: { text: formatCount(total.refusal_count) }, detail: "Rescues and viewers not served" },
@@ -50,6 +59,7 @@ function renderScopes({ rows, reasons }) {
     { title: "Peak", getContent: (row) => formatCount(row.peak_count) },
     { title: "Egress", getContent: (row) => formatWithPrefix(row.egress_bytes, "B") },
     { title: "Of delivered", getContent: (row) => formatShare(row.egress_share) },
+    { title: "Good sessions", getContent: describeSessions },
     { title: "Audio", getContent: figures.describeAudio },
     { title: "Video", getContent: figures.describeVideo },
     { title: "WHEP sent", getContent: figures.describeSent },
@@ -80,6 +90,7 @@ function renderAttendees({ attendees, reasons }) {
     { title: "Region", isText: true, getContent: (row) => row.region },
     { title: "Site", isText: true, getContent: (row) => row.site || "–" },
     { title: "Present", getContent: (row) => formatDuration(row.seconds) },
+    { title: "Session", isText: true, getContent: (row) => (row.has_good_session === null ? "–" : row.has_good_session ? "Good" : "Poor") },
     { title: "Sharing", isText: true, getContent: (row) => reasons[row.reason_index].label + (row.supplying_seconds ? ` for ${formatDuration(row.supplying_seconds)}` : "") },
   ], shown, (row) => JSON.stringify([row.region, row.site, row.subject]));
   setText("attendee-count", `Showing ${formatCount(shown.length)} of ${formatCount(matches.length)}.${shown.length < matches.length ? " The filters and the CSV file reach the others." : ""}`);

@@ -47,7 +47,10 @@ func (speaker *Speaker) PublishFrame(now clock.Instant, frame media.Frame) error
 		return ErrSuperseded
 	case state == Refused:
 		return ErrNotConnected
+	case speaker.language != media.OriginalLanguage && frame.Kind != media.Audio:
+		return nil // An interpreter's encoder may send a picture, which nobody sees.
 	}
+	frame.Language = speaker.language
 	if age := now.Sub(speaker.originTime); age > maxEpochDuration || (age > maxEpochDuration-epochKeyFrameTimeout && frame.Kind == media.MainVideo && frame.IsKey) {
 		speaker.restartTimestamps(now)
 	}

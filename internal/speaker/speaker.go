@@ -84,6 +84,8 @@ type Speaker struct {
 	env    node.Environment
 	config Config
 	id     media.SpeakerID
+	// language is that of an interpreter's token.
+	language media.Language
 
 	table      *session.Table
 	spool      *spool.Spool
@@ -158,6 +160,7 @@ func New(now clock.Instant, env node.Environment, config Config) *Speaker {
 	claims, _ := auth.ReadClaims(config.Token)
 	speaker := &Speaker{env: env, config: config, id: claims.Speaker, originTime: now.Add(-maxCaptureAge), nextTickTime: now, sender: newSender(now), monitor: monitor{player: config.Player}}
 	speaker.isIdle, speaker.isMonitor = config.IsIdle, claims.Role == auth.Producer
+	speaker.language = claims.Language
 	speaker.isGuest, speaker.unconvertedTime = auth.IsGuestSubject(claims.Subject), clock.Never
 	for _, player := range config.ThumbnailPlayers {
 		speaker.thumbnails = append(speaker.thumbnails, monitor{player: player})

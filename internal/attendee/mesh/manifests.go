@@ -90,7 +90,7 @@ func (manifests *manifestRepairer) rescueManifests(start, end clock.Instant) {
 		start, end = start.Add(-signerMargin), end.Add(signerMargin)
 	}
 	manifests.suppliers.server.addRequest(manifests.now, stripe.Manifests)
-	peerlink.Send(manifests.sender, &manifests.suppliers.server.Link, wire.ManifestRequest{Start: start, End: end})
+	peerlink.Send(manifests.sender, &manifests.suppliers.server.Link, wire.ManifestRequest{Start: start, End: end, Languages: manifests.languages.getNeeded()})
 }
 
 // repairHandover requests a new server's manifests from before the change of server, if its manifest parsed shows a gap in a
@@ -114,6 +114,6 @@ func (manifests *manifestRepairer) repairHandover(parsed *manifest.Manifest) {
 	}
 	if start < end {
 		manifests.handoverEnd = start
-		peerlink.Send(manifests.sender, &manifests.suppliers.server.Link, wire.ManifestRequest{Start: start, End: end})
+		peerlink.Send(manifests.sender, &manifests.suppliers.server.Link, wire.ManifestRequest{Start: start, End: end, Languages: manifests.languages.getNeeded()})
 	}
 }

@@ -25,13 +25,18 @@ const (
 	Captioner
 	// Moderator handles the questions and polls of one meeting, and receives no media.
 	Moderator
+	// Interpreter publishes audio under Claims.Speaker for the listeners of Claims.Language.
+	Interpreter
 	// LastRole has the highest value.
-	LastRole = Moderator
+	LastRole = Interpreter
 )
 
-var roleNames = []string{"attendee", "speaker", "producer", "operator", "relay", "captioner", "moderator"}
+var roleNames = []string{"attendee", "speaker", "producer", "operator", "relay", "captioner", "moderator", "interpreter"}
 
 func (role Role) isValid() bool { return role >= Attendee && role <= LastRole }
+
+// CanPublish reports whether the role has a speaker ID and runs a speaker's program.
+func (role Role) CanPublish() bool { return role == Speaker || role == Interpreter }
 
 func (role Role) String() string {
 	if !role.isValid() {

@@ -60,8 +60,10 @@ type Claims struct {
 	// region's name, or empty for the nearest. The Subject of a parsed token is in the form of NormalizeSubject.
 	Meeting, Subject, Name, Region string
 	Role                           Role
-	// Speaker is not 0 if Role is Speaker.
+	// Speaker is not 0 if Role.CanPublish.
 	Speaker media.SpeakerID
+	// Language is media.OriginalLanguage unless Role is Interpreter.
+	Language media.Language
 	// Expiry is the first instant at which the token is invalid, rounded down to a second.
 	Expiry time.Time
 	// ExpiryAfterEnd, unless it is zero, limits a token with NoExpiry once its meeting has ended. See GetExpiry.
@@ -109,8 +111,10 @@ func (claims *Claims) Validate() error {
 	switch {
 	case !claims.Role.isValid():
 		return fmt.Errorf("role is %d, expected %d to %d", claims.Role, Attendee, LastRole)
-	case claims.Speaker > media.MaxSpeakerID, claims.Role == Speaker && claims.Speaker == 0:
+	case claims.Speaker > media.MaxSpeakerID, claims.Role.CanPublish() && claims.Speaker == 0:
 		return fmt.Errorf("speaker ID is %d, expected 1 to %d", claims.Speaker, media.MaxSpeakerID)
+	case !claims.Language.IsValid() || (claims.Role == Interpreter) != (claims.Language != media.OriginalLanguage):
+		return fmt.Errorf("language is %q and role is %v, expected a language for the role %v and for no other", claims.Language, claims.Role, Interpreter)
 	case claims.Expiry.Unix() <= 0:
 		return fmt.Errorf("expiry is %s, expected a time after 1970", claims.Expiry.Format(time.RFC3339))
 	case !claims.ExpiryAfterEnd.IsZero() && (claims.HasExpiry() || claims.ExpiryAfterEnd.Unix() <= 0):
@@ -132,6 +136,9 @@ func IssueToken(primitives suite.Suite, key ed25519.PrivateKey, claims Claims) (
 	message = binary.AppendVarint(message, claims.Expiry.Unix())
 	for _, text := range []string{claims.Meeting, claims.Subject, claims.Name, claims.Region} {
 		message = binenc.AppendPrefixedBytes(message, []byte(text))
+	}
+	if claims.Role == Interpreter {
+		message = append(message, byte(claims.Language))
 	}
 	if !claims.ExpiryAfterEnd.IsZero() {
 		message = binary.AppendVarint(message, claims.ExpiryAfterEnd.Unix())
@@ -199,6 +206,9 @@ func parseClaims(payload []byte, selectedMeeting string) (Claims, error) {
 	claims := Claims{Role: Role(reader.ReadUint8()), Speaker: media.SpeakerID(reader.ReadUint16()), Expiry: time.Unix(reader.ReadVarint(), 0).UTC()}
 	for _, text := range []*string{&claims.Meeting, &claims.Subject, &claims.Name, &claims.Region} {
 		*text = string(reader.ReadPrefixedBytes())
+	}
+	if claims.Role == Interpreter {
+		claims.Language = media.Language(reader.ReadUint8())
 	}
 	if !claims.HasExpiry() && reader.GetRemainingBytes() > 0 {
 		claims.ExpiryAfterEnd = time.Unix(reader.ReadVarint(), 0).UTC()

@@ -157,7 +157,9 @@ type Action struct {
 	Speaker media.SpeakerID `json:"speaker,omitempty"`
 	Text    string          `json:"text,omitempty"`
 	Epoch   media.Epoch     `json:"-"`
-	Meeting string          `json:"meeting,omitempty"`
+	// Language is that of the interpreter whom a NameSpeaker names.
+	Language media.Language `json:"-"`
+	Meeting  string         `json:"meeting,omitempty"`
 	// StartTime is a Unix time in seconds.
 	StartTime int64 `json:"start_time,omitempty"`
 	// IsBlock marks a RevokeSubject whose issuer found nobody connected with that subject. It changes only the description.
@@ -180,7 +182,7 @@ func (action Action) Normalize() Action {
 	}
 	switch action.Kind {
 	case NameSpeaker:
-		normal.Epoch = action.Epoch
+		normal.Epoch, normal.Language = action.Epoch, action.Language
 	case ScheduleMeeting:
 		normal.StartTime = action.StartTime
 	case RevokeSubject, RevokeOperator:

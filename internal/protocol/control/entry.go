@@ -22,6 +22,8 @@ const (
 	maxEntryBytes = 1100
 	// blockFlag and returnFlag encode Action.IsBlock and Action.IsReturn in the byte of the start mode.
 	blockFlag, returnFlag byte = 0x40, 0x20
+	// languageFlag, in the same byte, announces Action.Language after the parents.
+	languageFlag byte = 0x10
 )
 
 // EntryID is the start of the SHA-256 hash of an entry's encoding. A removal is hashed as it is after an erasure.
@@ -134,6 +136,9 @@ func appendEntry(buffer []byte, entry *Entry) []byte {
 	if entry.IsReturn {
 		marker |= returnFlag
 	}
+	if entry.Language != media.OriginalLanguage {
+		marker |= languageFlag
+	}
 	if len(entry.ClockBounds) > 0 {
 		buffer = appendClockBounds(append(buffer, marker|clockBoundsFlag), entry.ClockBounds)
 	} else {
@@ -142,6 +147,9 @@ func appendEntry(buffer []byte, entry *Entry) []byte {
 	buffer = binary.AppendUvarint(binenc.AppendPrefixedBytes(buffer, []byte(entry.Subject)), uint64(entry.Epoch))
 	buffer = binary.BigEndian.AppendUint64(append(buffer, entry.Stamp.Server.Region, entry.Stamp.Server.Index), entry.Stamp.Incarnation)
 	buffer = appendIDs(binary.AppendVarint(buffer, int64(entry.Stamp.Time)), entry.parents)
+	if entry.Language != media.OriginalLanguage {
+		buffer = append(buffer, byte(entry.Language))
+	}
 	if entry.Kind.hasMeeting() {
 		buffer = binary.AppendVarint(binenc.AppendPrefixedBytes(buffer, []byte(entry.Meeting)), entry.StartTime)
 	}
@@ -158,6 +166,10 @@ func readVersion1Fields(reader *binenc.Reader) *Entry {
 func readEntry(reader *binenc.Reader) (*Entry, error) {
 	entry := readVersion1Fields(reader)
 	marker := reader.ReadUint8()
+	hasLanguage := marker&languageFlag != 0 && entry.Kind == NameSpeaker && marker != version1Marker|languageFlag
+	if hasLanguage {
+		marker &^= languageFlag
+	}
 	if marker&returnFlag != 0 && marker != version1Marker|returnFlag {
 		marker, entry.IsReturn = marker&^returnFlag, true
 	}
@@ -175,7 +187,9 @@ func readEntry(reader *binenc.Reader) (*Entry, error) {
 		entry.Subject, entry.Epoch = string(reader.ReadPrefixedBytes()), media.Epoch(reader.ReadUvarint())
 		entry.Stamp.Server = deployment.ServerID{Region: reader.ReadUint8(), Index: reader.ReadUint8()}
 		entry.Stamp.Incarnation, entry.Stamp.Time = reader.ReadUint64(), clock.Instant(reader.ReadVarint())
-		entry.parents = readIDs(reader)
+		if entry.parents = readIDs(reader); hasLanguage {
+			entry.Language = media.Language(reader.ReadUint8())
+		}
 		if entry.Kind.hasMeeting() {
 			entry.Meeting, entry.StartTime = string(reader.ReadPrefixedBytes()), reader.ReadVarint()
 		}

@@ -146,9 +146,9 @@ func (snapshot *Snapshot) bindSpeakers(entries []*Entry) {
 			if snapshot.offlineBindings == nil {
 				snapshot.offlineBindings = map[speakerEpoch]binding{}
 			}
-			snapshot.offlineBindings[speakerEpoch{entry.Speaker, entry.Epoch}] = binding{person: person{subject: entry.Subject}, name: entry.Text}
+			snapshot.offlineBindings[speakerEpoch{entry.Speaker, entry.Epoch}] = binding{person: person{subject: entry.Subject}, name: entry.Text, language: entry.Language}
 		case entry.Kind == NameSpeaker:
-			snapshot.bindings[entry.Speaker] = append(bindings, binding{firstEpoch: entry.Epoch, person: person{subject: entry.Subject}, name: entry.Text})
+			snapshot.bindings[entry.Speaker] = append(bindings, binding{firstEpoch: entry.Epoch, person: person{subject: entry.Subject}, name: entry.Text, language: entry.Language})
 		case entry.Speaker != 0 && entry.Subject == "" && !isNamed:
 			snapshot.bindings[entry.Speaker] = nil
 		}

@@ -38,6 +38,8 @@ type SpeakerState struct {
 	Name      string `json:"name"`
 	IsOnStage bool   `json:"is_on_stage"`
 	IsMuted   bool   `json:"is_muted"`
+	// Language is media.OriginalLanguage unless the speaker is an interpreter.
+	Language media.Language `json:"language,omitzero"`
 }
 
 // person is the target of speaker commands: a subject, or the speaker ID if no subject is known.
@@ -53,6 +55,7 @@ type binding struct {
 	firstEpoch media.Epoch
 	person     person
 	name       string
+	language   media.Language
 }
 
 type speakerEpoch struct {
@@ -176,7 +179,7 @@ func (snapshot *Snapshot) GetSpeakerAt(id media.SpeakerID, epoch media.Epoch) Sp
 		holder = offline
 	}
 	stage := snapshot.getStageState(holder.person)
-	return SpeakerState{ID: id, Subject: holder.person.subject, Name: holder.name, IsOnStage: stage.isOnStage, IsMuted: stage.isMuted}
+	return SpeakerState{ID: id, Subject: holder.person.subject, Name: holder.name, IsOnStage: stage.isOnStage, IsMuted: stage.isMuted, Language: holder.language}
 }
 
 // GetPerson returns the state of the speaker with the token subject. ID is that of their latest epoch, or 0 before the first.
@@ -189,7 +192,7 @@ func (snapshot *Snapshot) GetPerson(subject string) SpeakerState {
 		}
 		holder := bindings[len(bindings)-1]
 		if holder.person == (person{subject: subject}) && cmp.Or(cmp.Compare(holder.firstEpoch, latestEpoch), cmp.Compare(id, state.ID)) > 0 {
-			state.ID, state.Name, latestEpoch = id, holder.name, holder.firstEpoch
+			state.ID, state.Name, state.Language, latestEpoch = id, holder.name, holder.language, holder.firstEpoch
 		}
 	}
 	return state

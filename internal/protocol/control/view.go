@@ -3,6 +3,7 @@ package control
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"strings"
 
 	"example.com/meshrelay/internal/base/binenc"
@@ -18,6 +19,8 @@ const (
 	minViewNameBytes = 12
 	// viewNameHeaderBytes is the speaker ID and the length prefix.
 	viewNameHeaderBytes = 3
+	// languagesID takes the position of a speaker ID, and View.Languages that of the name.
+	languagesID = 0
 )
 
 // View is the part of a Snapshot that attendees' pages show.
@@ -26,15 +29,25 @@ type View struct {
 	Banner string `json:"banner"`
 	// SpeakerNames has, for attendees, the speakers on stage, and is empty while the meeting is Waiting.
 	SpeakerNames map[media.SpeakerID]string `json:"speaker_names"`
+	// Languages are those of the interpreters on stage, muted or not.
+	Languages []media.Language `json:"languages,omitempty"`
 }
 
 func encodeView(snapshot *Snapshot, namesAllSpeakers bool) []byte {
 	buffer := binenc.AppendPrefixedBytes([]byte{byte(snapshot.Phase)}, []byte(snapshot.Banner))
 	var speakers []SpeakerState
+	var languages []byte
 	for _, speaker := range snapshot.GetSpeakers() {
-		if speaker.Name != "" && (namesAllSpeakers || (speaker.IsOnStage && snapshot.Phase != Waiting)) {
+		if speaker.Language != media.OriginalLanguage {
+			if speaker.IsOnStage && !slices.Contains(languages, byte(speaker.Language)) {
+				languages = append(languages, byte(speaker.Language))
+			}
+		} else if speaker.Name != "" && (namesAllSpeakers || (speaker.IsOnStage && snapshot.Phase != Waiting)) {
 			speakers = append(speakers, speaker)
 		}
+	}
+	if len(languages) > 0 {
+		buffer = binenc.AppendPrefixedBytes(binary.BigEndian.AppendUint16(buffer, languagesID), languages)
 	}
 	for index, speaker := range speakers {
 		freeBytes := MaxViewBytes - len(buffer)
@@ -58,8 +71,14 @@ func ParseView(encoded []byte) (View, error) {
 	reader := binenc.NewReader(encoded)
 	view := View{Phase: Phase(reader.ReadUint8()), Banner: string(reader.ReadPrefixedBytes()), SpeakerNames: map[media.SpeakerID]string{}}
 	for reader.GetRemainingBytes() > 0 {
-		id := media.SpeakerID(reader.ReadUint16())
-		view.SpeakerNames[id] = string(reader.ReadPrefixedBytes())
+		id, data := media.SpeakerID(reader.ReadUint16()), reader.ReadPrefixedBytes()
+		if id != languagesID {
+			view.SpeakerNames[id] = string(data)
+			continue
+		}
+		for _, language := range data {
+			view.Languages = append(view.Languages, media.Language(language))
+		}
 	}
 	if err := reader.GetError(); err != nil {
 		return View{}, fmt.Errorf("parse control view: %w", err)

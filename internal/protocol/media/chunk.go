@@ -79,7 +79,9 @@ type Frame struct {
 	// IsInterleaved is true for a whole delta frame between the parts of a key frame. It continues the pictures before that key frame,
 	// which would otherwise pause while the parts are sent.
 	IsInterleaved bool
-	Payload       []byte
+	// Language is that of an interpreter's audio. The speaker's program sets it from the token.
+	Language Language
+	Payload  []byte
 }
 
 // SourceRevision states that the frames with a source time from StartTime to EndTime can have been captured up to Duration before that.
@@ -116,8 +118,9 @@ type Header struct {
 	// Mark is what the speaker knew of the producers' commands when it numbered the frame.
 	Mark   Mark
 	Repeat Repeat
-	// IsPresenting, IsPartial and IsInterleaved are those of Frame.
+	// IsPresenting, IsPartial, IsInterleaved and Language are those of Frame.
 	IsPresenting, IsPartial, IsInterleaved bool
+	Language                               Language
 }
 
 // GetLiveTimestamp returns the timestamp of Frame.GetLiveTime.
@@ -149,6 +152,8 @@ const (
 	sourceSpanFlag, liveDelayFlag = 2 * sourceAgeFlag, 4 * sourceAgeFlag
 	presentingFlag, partialFlag   = 8 * sourceAgeFlag, 16 * sourceAgeFlag
 	interleavedFlag               = 32 * sourceAgeFlag
+	// languageFlag announces one byte, which precedes the durations.
+	languageFlag = 64 * sourceAgeFlag
 )
 
 func appendSourceAge(buffer []byte, age uint32) []byte {
@@ -178,7 +183,7 @@ func AppendBody(buffer []byte, header Header, payload []byte) []byte {
 	}
 	buffer = binary.BigEndian.AppendUint32(buffer, header.Timestamp)
 	buffer = binary.AppendUvarint(buffer, uint64(header.Index))
-	count, durations := uint64(header.Count), make([]byte, 0, 9)
+	count, durations := uint64(header.Count), make([]byte, 0, 10)
 	if header.IsPresenting {
 		count |= presentingFlag
 	}
@@ -187,6 +192,9 @@ func AppendBody(buffer []byte, header Header, payload []byte) []byte {
 	}
 	if header.IsInterleaved {
 		count |= interleavedFlag
+	}
+	if header.Language != OriginalLanguage {
+		count, durations = count|languageFlag, append(durations, byte(header.Language))
 	}
 	for index, duration := range [...]uint32{header.SourceAge, header.SourceSpan, header.LiveDelay} {
 		if duration != 0 {
@@ -209,6 +217,9 @@ func ParseBody(body []byte) (Header, []byte, error) {
 	index, count := reader.ReadUvarint(), reader.ReadUvarint()
 	count, header.IsPresenting, header.IsPartial = count&^(presentingFlag|partialFlag), count&presentingFlag != 0, count&partialFlag != 0
 	count, header.IsInterleaved = count&^interleavedFlag, count&interleavedFlag != 0
+	if count&languageFlag != 0 {
+		count, header.Language = count&^languageFlag, Language(reader.ReadUint8())
+	}
 	if count&sourceAgeFlag != 0 {
 		count, header.SourceAge = count&^sourceAgeFlag, readSourceAge(&reader)
 	}
@@ -238,7 +249,7 @@ func convertDuration(duration time.Duration) uint32 {
 // createHeader returns the fields that all chunks of frame share, except Count.
 func createHeader(frame *Frame, timestamp uint32) Header {
 	header := Header{Timestamp: timestamp, Codec: frame.Codec, IsKey: frame.IsKey, Level: frame.Level, Repeat: frame.Repeat, IsPresenting: frame.IsPresenting, IsPartial: frame.IsPartial}
-	header.IsInterleaved = frame.IsInterleaved
+	header.IsInterleaved, header.Language = frame.IsInterleaved, frame.Language
 	header.SourceAge, header.LiveDelay = convertDuration(frame.GetLiveTime().Sub(frame.GetSourceTime())), convertDuration(frame.LiveDelay)
 	if span := frame.LatestSourceTime.Sub(frame.GetSourceTime()); frame.LatestSourceTime != 0 && span >= minSourceSpan {
 		header.SourceSpan = convertDuration(span)

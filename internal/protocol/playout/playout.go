@@ -108,6 +108,7 @@ type Playout struct {
 	cursorKeys []uint16
 	cursors    []cursor
 	channels   channelSelector
+	language   media.Language
 	counts     Counts
 	reception  receptionLog
 	frame      media.PlayedFrame
@@ -143,6 +144,9 @@ func (playout *Playout) GetDelay() time.Duration { return playout.audioDelay }
 func (playout *Playout) SetLevel(now clock.Instant, level stripe.Level) {
 	playout.channels.setLevel(now, level, playout.player)
 }
+
+// SetLanguage selects the interpreter that is played beside the speakers. The store may still hold the previous one's audio.
+func (playout *Playout) SetLanguage(language media.Language) { playout.language = language }
 
 // IsChangingPicture reports whether the picture of the previous level is still being shown.
 func (playout *Playout) IsChangingPicture() bool { return playout.channels.isChangingPicture() }
@@ -253,7 +257,11 @@ func (playout *Playout) advanceAudio(now, scheduledTime clock.Instant, track *st
 		if previous := track.GetEntry(counter - 1); previous != nil {
 			entry.CaptureTime = max(entry.CaptureTime, previous.CaptureTime)
 		}
-		if playout.assembleFrame(track, counter) && playout.getAge(playout.refreshTime(now), entry) <= playout.audioCutoff {
+		isAssembled := playout.assembleFrame(track, counter)
+		if language := playout.frame.Header.Language; isAssembled && language != media.OriginalLanguage && language != playout.language {
+			continue
+		}
+		if isAssembled && playout.getAge(playout.refreshTime(now), entry) <= playout.audioCutoff {
 			playout.counts.DeliveredBytes += playout.playFrame(now, position, 0)
 			playout.countReception(entry)
 		} else if playout.getAge(scheduledTime, entry) <= playout.audioCutoff && playout.region.ToLocalTime(entry.CaptureTime) > playout.lateCaptureTime {

@@ -96,6 +96,9 @@ func (log *receptionLog) addFrame(kind media.Kind, captureTime clock.Instant) {
 // countReception counts playout.frame, which starts with entry and was played on time.
 func (playout *Playout) countReception(entry *store.Entry) {
 	kind := playout.frame.Stream.Kind
+	if playout.frame.Header.Language != media.OriginalLanguage {
+		return // Servers compare the counts with the programme.
+	}
 	if !playout.isFrameDiscarded && (playout.bufferingPlayer == nil || !playout.bufferingPlayer.TakeLoss(kind)) {
 		playout.reception.addFrame(kind, entry.CaptureTime)
 	}

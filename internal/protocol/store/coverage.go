@@ -52,6 +52,16 @@ func (coverage *Coverage) addInterval(start, end clock.Instant) (isNew bool) {
 	return isNew
 }
 
+// addGap makes the times after NewestEnd up to end missing, and reports whether there are any.
+func (coverage *Coverage) addGap(end clock.Instant) (isNew bool) {
+	if isNew = end > coverage.NewestEnd; isNew {
+		previousEnd := coverage.NewestEnd
+		coverage.NewestEnd = end
+		coverage.reopenAfter(previousEnd)
+	}
+	return isNew
+}
+
 // reopenAfter makes the times after limit, up to NewestEnd, one gap.
 func (coverage *Coverage) reopenAfter(limit clock.Instant) {
 	if first := slices.IndexFunc(coverage.Gaps, func(gap Gap) bool { return gap.End >= limit }); first >= 0 {

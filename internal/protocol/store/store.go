@@ -43,6 +43,8 @@ type Record struct {
 	// Encoded is nil for an excerpt, which no neighbor could verify.
 	Encoded    []byte
 	Start, End clock.Instant
+	// Interpretation is that of the manifest. A manifest has a second record if that holds other languages.
+	Interpretation *manifest.Interpretation
 	// Serial counts the manifests that this store has added.
 	Serial uint32
 	Signer uint8
@@ -52,6 +54,16 @@ type Record struct {
 
 // GetItem returns the item that names the record.
 func (record *Record) GetItem() Item { return Item(record.Serial & recordItemMask) }
+
+// SelectLanguages returns encoded, which is Encoded or an excerpt of it, with the audio of only languages. The result may alias
+// *buffer, which it reuses.
+func (record *Record) SelectLanguages(buffer *[]byte, encoded []byte, languages media.LanguageSet) []byte {
+	if record.Interpretation == nil {
+		return encoded
+	}
+	*buffer = record.Interpretation.AppendSelection((*buffer)[:0], encoded, languages)
+	return *buffer
+}
 
 // Store is the window of live media.
 type Store struct {
@@ -86,16 +98,35 @@ func (store *Store) HasManifest(signer uint8, end clock.Instant) bool {
 	return false
 }
 
+// GetHeldLanguages returns the languages of all records of the manifest of signer that ends at end.
+func (store *Store) GetHeldLanguages(signer uint8, end clock.Instant) (languages media.LanguageSet) {
+	for index := 0; index < RecordCount && end <= store.Coverage.NewestEnd; index++ {
+		if record := &store.records[index]; record.End == end && record.Signer == signer && record.Interpretation != nil {
+			languages |= record.Interpretation.Held
+		}
+	}
+	return languages
+}
+
 // AddManifest retains encoded, which the runs of parsed alias, and calls announce for each chunk that
 // was not announced before. isUseful is false if other manifests already held all its information.
 func (store *Store) AddManifest(now clock.Instant, parsed *manifest.Manifest, encoded []byte, announce func(track *Track, counter uint32, entry *Entry)) (record *Record, isUseful bool) {
+	return store.AddPartialManifest(now, parsed, encoded, true, announce)
+}
+
+// AddPartialManifest is AddManifest for a copy that may lack audio which the owner needs. Unless isComplete, its interval stays missing.
+func (store *Store) AddPartialManifest(now clock.Instant, parsed *manifest.Manifest, encoded []byte, isComplete bool, announce func(track *Track, counter uint32, entry *Entry)) (record *Record, isUseful bool) {
 	record = &store.records[store.nextSerial%RecordCount]
-	*record = Record{Encoded: encoded, Start: parsed.Start, End: parsed.End, Serial: store.nextSerial, Signer: parsed.Signer}
+	*record = Record{Encoded: encoded, Start: parsed.Start, End: parsed.End, Interpretation: parsed.Interpretation, Serial: store.nextSerial, Signer: parsed.Signer}
 	if parsed.IsExcerpt {
 		record.Encoded = nil
 	}
 	store.nextSerial++
-	isUseful = store.Coverage.addInterval(parsed.Start, parsed.End)
+	if isComplete {
+		isUseful = store.Coverage.addInterval(parsed.Start, parsed.End)
+	} else {
+		isUseful = store.Coverage.addGap(parsed.End)
+	}
 	for runIndex := range parsed.Runs {
 		run := &parsed.Runs[runIndex]
 		if now.Sub(run.CaptureTime) > Retention {

@@ -43,18 +43,20 @@ func parseKeyMessage(name string, body []byte) (media.ChunkKey, error) {
 // after Start up to End.
 type ManifestRequest struct {
 	Start, End clock.Instant
+	// Languages is Demand.Languages.
+	Languages media.LanguageSet
 }
 
 // AppendTo implements Message.
 func (message ManifestRequest) AppendTo(buffer []byte) []byte {
 	buffer, start := beginMessage(buffer)
-	return finishMessage(appendInstant(appendInstant(buffer, message.Start), message.End), start, ManifestRequestType)
+	return finishMessage(appendLanguages(appendInstant(appendInstant(buffer, message.Start), message.End), message.Languages), start, ManifestRequestType)
 }
 
 // ParseManifestRequest decodes the body of a ManifestRequest.
 func ParseManifestRequest(body []byte) (ManifestRequest, error) {
 	reader := binenc.NewReader(body)
-	message := ManifestRequest{Start: readInstant(&reader), End: readInstant(&reader)}
+	message := ManifestRequest{Start: readInstant(&reader), End: readInstant(&reader), Languages: readLanguages(&reader)}
 	return message, checkReader("manifest request", &reader)
 }
 

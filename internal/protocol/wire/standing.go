@@ -6,6 +6,7 @@ import (
 
 	"example.com/meshrelay/internal/base/binenc"
 	"example.com/meshrelay/internal/base/clock"
+	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/protocol/media/stripe"
 )
 
@@ -34,6 +35,8 @@ type Demand struct {
 	ReceiveRate int
 	// MaxVideoRate is the most that the supplier may send of video, in bytes per second, or 0 for no limit.
 	MaxVideoRate int
+	// Languages are those whose audio the manifests should carry.
+	Languages media.LanguageSet
 }
 
 // AppendTo implements Message.
@@ -44,7 +47,7 @@ func (message Demand) AppendTo(buffer []byte) []byte {
 	buffer = binenc.AppendBool(binenc.AppendBool(buffer, message.NeedsOffer), message.NeedsMaps)
 	buffer = binenc.AppendBool(buffer, message.IsSupplierSilent)
 	buffer = appendCount(appendMilliseconds(buffer, message.QueueDelay), message.ReceiveRate)
-	return finishMessage(appendCount(buffer, message.MaxVideoRate), start, DemandType)
+	return finishMessage(appendLanguages(appendCount(buffer, message.MaxVideoRate), message.Languages), start, DemandType)
 }
 
 // ParseDemand decodes the body of a Demand.
@@ -53,7 +56,7 @@ func ParseDemand(body []byte) (Demand, error) {
 	message := Demand{
 		Stripes: stripe.Mask(reader.ReadUint16()), Since: readInstant(&reader), Height: reader.ReadUint8(), IsSeed: reader.ReadBool(),
 		NeedsOffer: reader.ReadBool(), NeedsMaps: reader.ReadBool(), IsSupplierSilent: reader.ReadBool(),
-		QueueDelay: readMilliseconds(&reader), ReceiveRate: readCount(&reader), MaxVideoRate: readCount(&reader),
+		QueueDelay: readMilliseconds(&reader), ReceiveRate: readCount(&reader), MaxVideoRate: readCount(&reader), Languages: readLanguages(&reader),
 	}
 	return message, checkReader("demand", &reader)
 }

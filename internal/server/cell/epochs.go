@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/protocol/deployment"
+	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/protocol/media/manifest"
 	"example.com/meshrelay/internal/protocol/store"
 	"example.com/meshrelay/internal/protocol/wire"
@@ -36,8 +37,11 @@ func (cell *Cell) handleReturnedManifest(attendee *client, body []byte) error {
 		return fmt.Errorf("returned manifest has signer %d, expected below %d", parsed.Signer, len(servers))
 	}
 	cell.assigner.checkHomeManifest(attendee, &parsed, message.Encoded)
+	if !parsed.Interpretation.Verify(cell.env.Suite) || parsed.AddLanguageRuns(^media.LanguageSet(0)) != nil {
+		return errForgedManifest
+	}
 	parsed.Runs = slices.DeleteFunc(parsed.Runs, func(run manifest.Run) bool {
-		return !slices.ContainsFunc(cell.store.Tracks, func(track store.Track) bool {
+		return !cell.rescuer.languages.isPublishedBelow(run.Stream) && !slices.ContainsFunc(cell.store.Tracks, func(track store.Track) bool {
 			return track.Stream.Speaker == run.Stream.Speaker && track.Stream.Epoch < run.Stream.Epoch
 		})
 	})
@@ -45,7 +49,7 @@ func (cell *Cell) handleReturnedManifest(attendee *client, body []byte) error {
 		!attendee.evidenceLimiter.ConsumeTokens(cell.now, evidenceInterval, evidenceBurst*evidenceInterval) {
 		return nil
 	}
-	signed, signature := manifest.SplitSignature(message.Encoded)
+	signed, signature := parsed.SplitSignature(message.Encoded)
 	if _, isValid := deployment.FindSigner(cell.env.Suite.VerifySignature, servers, parsed.Signer, signed, signature); !isValid {
 		return errForgedManifest
 	}

@@ -20,7 +20,7 @@ func (assigner *assigner) checkHomeManifest(attendee *client, parsed *manifest.M
 		!attendee.evidenceLimiter.ConsumeTokens(assigner.now, evidenceInterval, evidenceBurst*evidenceInterval) {
 		return
 	}
-	if signed, signature := manifest.SplitSignature(encoded); assigner.env.Suite.VerifySignature(signer.SigningKey, signed, signature) {
+	if signed, signature := parsed.SplitSignature(encoded); assigner.env.Suite.VerifySignature(signer.SigningKey, signed, signature) {
 		assigner.homeEvidenceExpiry = assigner.now.Add(egress.WindowDuration)
 	}
 }

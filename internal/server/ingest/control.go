@@ -120,11 +120,11 @@ func (machine *Machine) bindSpeaker(now clock.Instant, speaker *connection, epoc
 func (machine *Machine) submitBinding(now clock.Instant, speaker *connection, epoch media.Epoch) error {
 	claims := speaker.claims
 	holder := machine.snapshot.GetSpeakerAt(claims.Speaker, epoch)
-	if machine.snapshot.HasSpeaker(claims.Speaker) && holder.Subject == claims.Subject && holder.Name == claims.Name {
+	if machine.snapshot.HasSpeaker(claims.Speaker) && holder.Subject == claims.Subject && holder.Name == claims.Name && holder.Language == claims.Language {
 		return nil
 	}
 	_, err := machine.SubmitAction(now, "", control.Action{
-		Kind: control.NameSpeaker, Speaker: claims.Speaker, Subject: claims.Subject, Text: claims.Name, Epoch: epoch,
+		Kind: control.NameSpeaker, Speaker: claims.Speaker, Subject: claims.Subject, Text: claims.Name, Epoch: epoch, Language: claims.Language,
 	})
 	return err
 }

@@ -50,6 +50,10 @@ func (sink *relaySink) HandleLoss(now clock.Instant, source *backbone.Source, ki
 func (sink *relaySink) HandleChunk(now clock.Instant, source *backbone.Source, chunk *livechunk.Chunk) {
 	machine := (*Machine)(sink)
 	chunk.Mark = max(chunk.Mark, machine.getSourceGate(now, source).GetMark(chunk.Stream.Kind, chunk.CaptureTime))
+	if chunk.Header.Language != media.OriginalLanguage {
+		machine.handleInterpretedChunk(now, chunk)
+		return
+	}
 	if channels := machine.layout.AddChunk(now, chunk); channels == 0 {
 		machine.noteLiveChunk(now, chunk, 0)
 	}

@@ -15,7 +15,7 @@ func (speaker *connection) hasReturnFeed(now clock.Instant) bool {
 // sendThumbnail sends a chunk of a thumbnail, which can be from backstage, if the return feed of speaker has it.
 func (machine *Machine) sendThumbnail(now clock.Instant, speaker *connection, chunk *livechunk.Chunk) {
 	maxCount := min(int(speaker.ping.ThumbnailCount), speakerwire.MaxThumbnailCount)
-	if maxCount == 0 || !speaker.hasReturnFeed(now) || speaker.claims.Speaker == chunk.Stream.Speaker {
+	if maxCount == 0 || speaker.isInterpreter() || !speaker.hasReturnFeed(now) || speaker.claims.Speaker == chunk.Stream.Speaker {
 		return
 	}
 	if index, isAdmitted := machine.layout.AdmitReturnThumbnail(now, &speaker.returnFeed, chunk.Stream.Speaker, maxCount); isAdmitted {
@@ -34,7 +34,7 @@ func (machine *Machine) sendToSpeakers(now clock.Instant, chunk *livechunk.Chunk
 }
 
 func (machine *Machine) sendToSpeaker(now clock.Instant, speaker *connection, chunk *livechunk.Chunk, captureTime clock.Instant) {
-	if speaker.claims.Speaker == chunk.Stream.Speaker {
+	if speaker.claims.Speaker == chunk.Stream.Speaker || speaker.isInterpreter() && chunk.Mark != media.OnAir {
 		return
 	}
 	isAdmitted := !speaker.ping.DeclinesVideo

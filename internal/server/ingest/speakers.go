@@ -81,7 +81,7 @@ func (machine *Machine) acceptSpeaker(token string) (any, error) {
 		return nil, session.ErrIgnore
 	case err != nil:
 		return nil, err
-	case claims.Role != auth.Speaker && claims.Role != auth.Producer:
+	case !claims.Role.CanPublish() && claims.Role != auth.Producer:
 		return nil, fmt.Errorf("token role is %v, expected %v or %v", claims.Role, auth.Speaker, auth.Producer)
 	case claims.Meeting != machine.config.Meeting && !machine.replica.IsSelectionConfirmed(machine.eventTime):
 		return nil, session.ErrIgnore // A refusal ends the speaker's program.
@@ -91,6 +91,8 @@ func (machine *Machine) acceptSpeaker(token string) (any, error) {
 		return nil, session.ErrIgnore
 	case machine.snapshot.IsRemoved(claims.Subject):
 		return nil, fmt.Errorf("%s %q from the meeting", speakerwire.RemovalRefusalPrefix, claims.Subject)
+	case !machine.hasRoomForLanguage(claims.Language):
+		return nil, fmt.Errorf("meeting has interpreters of %d other languages, expected at most %d in all", media.MaxLanguageCount, media.MaxLanguageCount)
 	case claims.Role == auth.Producer:
 		claims.Speaker = 0
 	}
@@ -192,6 +194,9 @@ func (machine *Machine) handleSpeakerChunk(now clock.Instant, speaker *connectio
 		return err
 	case chunk.Stream.Speaker != speaker.claims.Speaker:
 		return fmt.Errorf("chunk is of speaker %d, expected the token's speaker %d", chunk.Stream.Speaker, speaker.claims.Speaker)
+	case chunk.Header.Language != speaker.claims.Language || speaker.isInterpreter() && chunk.Stream.Kind != media.Audio:
+		return fmt.Errorf("chunk is %v in the language %q, expected the token's language %q and only audio from an interpreter",
+			chunk.Stream.Kind, chunk.Header.Language, speaker.claims.Language)
 	case speaker.limits[chunk.Stream.Kind].ConsumeBytes(now, len(chunk.Body)):
 		if chunk.Stream.Kind == media.Audio && backbone.IsPrompt(now.Sub(chunk.CaptureTime)) {
 			machine.notePromptAudio(now, speaker)
@@ -231,6 +236,9 @@ func (machine *Machine) handlePing(now clock.Instant, speaker *connection, body 
 	if speaker.isMonitor() {
 		ping.Epoch, ping.Kinds = 0, speakerwire.NoSource
 		machine.sendLevels(now, speaker)
+	}
+	if speaker.isInterpreter() && ping.Kinds != speakerwire.NoSource {
+		ping.Kinds = 0 // It would be a candidate for the picture.
 	}
 	machine.sendCues(now, speaker)
 	if ping.Kinds == speakerwire.NoSource && speaker.ping.Kinds != ping.Kinds && now.Sub(speaker.sourceEndTime) >= presenceInterval {

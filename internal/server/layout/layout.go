@@ -164,6 +164,12 @@ func (layout *Layout) AddChunk(now clock.Instant, chunk *livechunk.Chunk) (chann
 	return channels
 }
 
+// AddInterpretedChunk records the presence and the level of an interpreter, whose audio is no part of the programme.
+func (layout *Layout) AddInterpretedChunk(now clock.Instant, chunk *livechunk.Chunk) {
+	layout.NotePresence(now, chunk.Stream.Speaker, chunk.Stream.Epoch, func(kind media.Kind) bool { return kind == media.Audio })
+	layout.getSpeaker(chunk.Stream.Speaker).voice.addChunk(now, chunk, false)
+}
+
 // Activity describes what a speaker is doing.
 type Activity struct {
 	IsPresent, IsTalking, HasAudio, HasMainVideo, HasThumbnail, HasScreen bool

@@ -25,7 +25,8 @@ const (
 // machines of a server share it.
 type Batch struct {
 	Manifest Manifest
-	Encoded  []byte
+	// Encoded omits the audio of Manifest.Interpretation.
+	Encoded []byte
 	// Bodies has the body of every video chunk, in the order of the manifest's runs.
 	Bodies [][]byte
 }
@@ -35,16 +36,19 @@ type pendingChunk struct {
 	channels     media.ChannelSet
 	captureTime  clock.Instant
 	postponement time.Duration
+	language     media.Language
 }
 
 // Builder collects a server's live chunks into manifests. All its times are region times; the owner
 // replaces it when the region clock's ID changes.
 type Builder struct {
-	primitives    suite.Suite
-	signingKey    ed25519.PrivateKey
-	signer        uint8
-	clockID       uint16
-	audio, video  []pendingChunk
+	primitives   suite.Suite
+	signingKey   ed25519.PrivateKey
+	signer       uint8
+	clockID      uint16
+	audio, video []pendingChunk
+	// interpreted waits for the speakers' audio as video does, so that interpreters add no manifests.
+	interpreted   []pendingChunk
 	text          []byte
 	lastEnd       clock.Instant
 	lastChunkTime clock.Instant
@@ -77,6 +81,11 @@ func (builder *Builder) AddPostponedChunk(chunk media.Chunk, channels media.Chan
 	}
 }
 
+// AddInterpretedChunk is AddChunk for the audio of an interpreter into language.
+func (builder *Builder) AddInterpretedChunk(chunk media.Chunk, language media.Language, captureTime clock.Instant) {
+	builder.interpreted = append(builder.interpreted, pendingChunk{chunk: chunk, captureTime: truncateTime(captureTime), language: language})
+}
+
 // SetText queues the Manifest.Text of the next call of SealBatches. It must fit a manifest without runs.
 func (builder *Builder) SetText(text []byte) { builder.text = text }
 
@@ -95,7 +104,7 @@ func (builder *Builder) GetNextDeadline() clock.Instant {
 	switch {
 	case len(builder.audio) > 0:
 		return lastEnd.Add(minInterval)
-	case len(builder.video) > 0 || !builder.isIdle:
+	case len(builder.video)+len(builder.interpreted) > 0 || !builder.isIdle:
 		return lastEnd.Add(ActiveInterval)
 	default:
 		return builder.lastEnd.Add(IdleInterval)
@@ -104,8 +113,8 @@ func (builder *Builder) GetNextDeadline() clock.Instant {
 
 // SealBatches signs all queued chunks, audio first, into as few manifests as hold them.
 func (builder *Builder) SealBatches(now clock.Instant) []*Batch {
-	queue := slices.Concat(builder.audio, builder.video)
-	builder.audio, builder.video = builder.audio[:0], builder.video[:0]
+	queue := slices.Concat(builder.audio, builder.interpreted, builder.video)
+	builder.audio, builder.interpreted, builder.video = builder.audio[:0], builder.interpreted[:0], builder.video[:0]
 	if len(queue) > 0 {
 		builder.lastChunkTime = now
 	}
@@ -121,6 +130,9 @@ func (builder *Builder) SealBatches(now clock.Instant) []*Batch {
 			Start: builder.lastEnd, End: end,
 		}}
 		queue = builder.fillBatch(batch, queue)
+		if interpretation := batch.Manifest.Interpretation; interpretation != nil {
+			interpretation.digest = interpretation.computeDigests(builder.primitives)
+		}
 		unsigned := appendUnsigned(nil, &batch.Manifest)
 		batch.Encoded = append(unsigned, builder.primitives.SignMessage(builder.signingKey, unsigned)...)
 		batches, builder.lastEnd = append(batches, batch), end
@@ -134,6 +146,12 @@ func (builder *Builder) fillBatch(batch *Batch, queue []pendingChunk) []pendingC
 	for index, pending := range queue {
 		chunk, runs := pending.chunk, batch.Manifest.Runs
 		data := chunk.Body
+		if pending.language != media.OriginalLanguage {
+			if freeBytes = addInterpretedChunk(&batch.Manifest, pending, freeBytes); freeBytes < 0 {
+				return queue[max(index, 1):]
+			}
+			continue
+		}
 		if chunk.Stream.Kind != media.Audio {
 			digest := builder.primitives.ComputeDigest(chunk.Body)
 			data = digest[:]
@@ -163,6 +181,20 @@ func (builder *Builder) fillBatch(batch *Batch, queue []pendingChunk) []pendingC
 		batch.Manifest.Text, builder.text = builder.text, nil
 	}
 	return nil
+}
+
+// addInterpretedChunk returns what remains of freeBytes in a copy of manifest with all languages. It adds nothing if that is negative.
+func addInterpretedChunk(manifest *Manifest, pending pendingChunk, freeBytes int) int {
+	run := Run{Stream: pending.chunk.Stream, FirstCounter: pending.chunk.Counter, CaptureTime: pending.captureTime, Data: pending.chunk.Body}
+	encoded, interpretation := appendRun(nil, &run, manifest.End), manifest.Interpretation
+	if freeBytes -= maxPrefixBytes + len(encoded); interpretation == nil {
+		freeBytes, interpretation = freeBytes-maxInterpretationBytes, &Interpretation{}
+	}
+	if freeBytes >= 0 {
+		manifest.Interpretation = interpretation
+		interpretation.addRun(pending.language, encoded)
+	}
+	return freeBytes
 }
 
 // isNextInRun tolerates a small difference in capture time, because the clock offsets that translate

@@ -7,6 +7,7 @@
 package manifest
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"time"
@@ -82,6 +83,8 @@ type Manifest struct {
 	Runs       []Run
 	// Text has chunks of package livetext, or is empty.
 	Text []byte
+	// Interpretation is nil without audio of an interpreter. That audio is in Runs only after AddLanguageRuns.
+	Interpretation *Interpretation
 }
 
 // GetNextInterval returns the longest time from End to the signer's next manifest.
@@ -104,7 +107,7 @@ func AppendExcerpt(buffer []byte, manifest *Manifest, channels media.ChannelSet)
 			buffer = appendRun(buffer, run, manifest.End)
 		}
 	}
-	return appendText(buffer, manifest.Text)
+	return appendTrailer(buffer, manifest, true)
 }
 
 // appendUnsigned appends the part of the encoding that the signature covers.
@@ -113,7 +116,7 @@ func appendUnsigned(buffer []byte, manifest *Manifest) []byte {
 	for index := range manifest.Runs {
 		buffer = appendRun(buffer, &manifest.Runs[index], manifest.End)
 	}
-	return appendText(buffer, manifest.Text)
+	return appendTrailer(buffer, manifest, false)
 }
 
 func appendText(buffer, text []byte) []byte {
@@ -147,9 +150,12 @@ func appendRun(buffer []byte, run *Run, end clock.Instant) []byte {
 	return binenc.AppendPrefixedBytes(buffer, run.Data)
 }
 
-// SplitSignature returns the signed part and the signature of an encoding that Parse accepted, and that is no excerpt.
-func SplitSignature(encoded []byte) (message, signature []byte) {
+// SplitSignature returns the signed part and the signature of the encoding from which manifest was parsed, and that is no excerpt.
+func (manifest *Manifest) SplitSignature(encoded []byte) (message, signature []byte) {
 	boundary := len(encoded) - suite.SignatureBytes
+	if manifest.Interpretation != nil {
+		return encoded[:boundary-manifest.Interpretation.attachmentBytes], encoded[boundary:]
+	}
 	return encoded[:boundary], encoded[boundary:]
 }
 
@@ -169,31 +175,43 @@ func Parse(encoded []byte, manifest *Manifest) error {
 	manifest.IsIdle, manifest.IsBatched = flags&idleFlag != 0, flags&batchedFlag != 0
 	manifest.End = clock.Instant(reader.ReadVarint()) * clock.Instant(TimeUnit)
 	manifest.Start = manifest.End.Add(-time.Duration(reader.ReadUvarint()) * TimeUnit)
-	manifest.Runs, manifest.Text = manifest.Runs[:0], nil
-	for reader.GetRemainingBytes() > 0 {
-		if lookahead := reader; string(lookahead.ReadBytes(len(textMarker))) == textMarker {
-			manifest.Text = lookahead.ReadRest()
-			break
+	manifest.Runs, manifest.Text, manifest.Interpretation = manifest.Runs[:0], nil, nil
+	var err error
+	for reader.GetRemainingBytes() > 0 && err == nil {
+		switch lookahead := reader; string(lookahead.ReadBytes(len(textMarker))) {
+		case textMarker:
+			reader = lookahead
+			manifest.Text = reader.ReadRest()
+		case interpretationMarker:
+			reader = lookahead
+			err = readInterpretation(&reader, manifest)
+		default:
+			err = readRun(&reader, manifest)
 		}
-		stream, err := media.ReadStreamID(&reader)
-		if err != nil {
-			return fmt.Errorf("parse manifest: %w", err)
-		}
-		counter := reader.ReadUvarint()
-		run := Run{Stream: stream, FirstCounter: uint32(counter)}
-		if counter&postponedFlag != 0 {
-			run.Postponement = time.Duration(reader.ReadUint16()) * time.Millisecond
-		}
-		run.Channels = media.ChannelSet(reader.ReadUvarint() % (1 << media.ChannelCount))
-		run.CaptureTime = manifest.End.Add(-time.Duration(reader.ReadVarint()) * TimeUnit)
-		run.Data = reader.ReadPrefixedBytes()
-		if stream.Kind != media.Audio && len(run.Data)%suite.DigestBytes != 0 {
-			return fmt.Errorf("parse manifest: digests are %d bytes, expected a multiple of %d", len(run.Data), suite.DigestBytes)
-		}
-		manifest.Runs = append(manifest.Runs, run)
 	}
-	if err := reader.GetError(); err != nil {
+	if err = cmp.Or(err, reader.GetError()); err != nil {
 		return fmt.Errorf("parse manifest: %w", err)
 	}
 	return nil
+}
+
+// readRun appends a run to manifest.Runs.
+func readRun(reader *binenc.Reader, manifest *Manifest) error {
+	stream, err := media.ReadStreamID(reader)
+	if err != nil {
+		return err
+	}
+	counter := reader.ReadUvarint()
+	run := Run{Stream: stream, FirstCounter: uint32(counter)}
+	if counter&postponedFlag != 0 {
+		run.Postponement = time.Duration(reader.ReadUint16()) * time.Millisecond
+	}
+	run.Channels = media.ChannelSet(reader.ReadUvarint() % (1 << media.ChannelCount))
+	run.CaptureTime = manifest.End.Add(-time.Duration(reader.ReadVarint()) * TimeUnit)
+	run.Data = reader.ReadPrefixedBytes()
+	if stream.Kind != media.Audio && len(run.Data)%suite.DigestBytes != 0 {
+		return fmt.Errorf("digests are %d bytes, expected a multiple of %d", len(run.Data), suite.DigestBytes)
+	}
+	manifest.Runs = append(manifest.Runs, run)
+	return reader.GetError()
 }

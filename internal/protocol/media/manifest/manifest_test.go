@@ -32,7 +32,7 @@ func parseBatch(t *testing.T, batch *manifest.Batch) (parsed manifest.Manifest) 
 	if err := manifest.Parse(batch.Encoded, &parsed); err != nil || !reflect.DeepEqual(parsed, batch.Manifest) {
 		t.Fatalf("manifest is %+v with error %v, expected %+v", parsed, err, batch.Manifest)
 	}
-	if message, signature := manifest.SplitSignature(batch.Encoded); !ed25519.Verify(signingKey.Public().(ed25519.PublicKey), message, signature) {
+	if message, signature := batch.Manifest.SplitSignature(batch.Encoded); !ed25519.Verify(signingKey.Public().(ed25519.PublicKey), message, signature) {
 		t.Fatalf("the signature of the manifest that ends at %d is invalid", parsed.End)
 	}
 	return parsed

@@ -5,6 +5,7 @@ import (
 
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/protocol/deployment"
+	"example.com/meshrelay/internal/protocol/media/manifest"
 	"example.com/meshrelay/internal/protocol/wire"
 )
 
@@ -42,6 +43,8 @@ type allowance struct {
 	rank float64
 	// scarceTime is when isScarce was last true.
 	scarceTime clock.Instant
+	// isSteady is true if rate is that of manifest.SteadyAllowance.
+	isSteady bool
 }
 
 func getPaymentTime(cost egressCost, rate float64) time.Duration {
@@ -98,7 +101,7 @@ func (attendee *Attendee) updateAllowance() {
 	if own.rate, own.floorRate = 0, 0; connection.isStream && connection.floorAllowance != 0 {
 		own.rate, own.floorRate = max(current, connection.floorAllowance).GetRate(), connection.floorAllowance.GetRate()
 	}
-	if own.isScarce() {
+	if own.isSteady = own.rate != 0 && current == manifest.SteadyAllowance && current == signed; own.isScarce() {
 		own.scarceTime = attendee.now
 	}
 	attendee.mesh.SetServerLimits(own.isScarce(), own.getDeferral(trainCost))

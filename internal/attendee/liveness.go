@@ -42,6 +42,14 @@ func (attendee *Attendee) isPingOptional() bool {
 	return attendee.canSkipStatus() && isPassive && statusAge < interval && connection.sampleCount >= initialSampleCount
 }
 
+// canSampleReports reports whether the primary's current manifests are steady, and it has sent nothing since its last Status.
+func (attendee *Attendee) canSampleReports() bool {
+	connection := &attendee.connection
+	primary := connection.primary
+	return connection.allowance.isSteady && attendee.canSkipStatus() && attendee.mesh.GetManifestAge() < failoverDelay && !attendee.isWaitingForAdmission() &&
+		!primary.isGrowing && primary.supplier.Link.LastReceive <= primary.lastStatus && connection.sampleCount >= initialSampleCount
+}
+
 // supervisePrimaryEvidence leaves a stop of the source to the seeds, and asks the primary as soon as its manifests end.
 func (attendee *Attendee) supervisePrimaryEvidence() {
 	connection := &attendee.connection

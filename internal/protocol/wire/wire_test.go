@@ -54,7 +54,7 @@ var examples = [...]struct {
 	}},
 	wire.ReportType: {adaptParser(wire.ParseReport), wire.Report{
 		DeliveredBytes: 250_000, UplinkRate: 2, UploadLimit: 3, RoundTrip: 4 * time.Millisecond, MaxLevel: stripe.PictureLevel, ViewVersion: 5,
-		SiteRate: 8, SiteRoundTrip: 9 * time.Millisecond, ReachedPeer: wire.GetPeerID(peerKey),
+		SiteRate: 8, SiteRoundTrip: 9 * time.Millisecond, ReachedPeer: wire.GetPeerID(peerKey), Pause: 2 * time.Second, IsSample: true,
 		Reception: wire.Reception{ClockID: 6, FirstSecond: -7, Peering: wire.Unreachable, Seconds: []wire.PlayedSecond{
 			{AudioCount: 300, MainCount: 8, ReducedCount: 9}, {IsStarting: true},
 		}},

@@ -13,8 +13,8 @@ import (
 const (
 	// maxGroupCount and maxSplitSiteCount let a table fit one datagram.
 	maxGroupCount, maxSplitSiteCount = 192, 16
-	// splitDuration spreads the moves of a split. Those attendees need new suppliers, and so do their consumers.
-	splitDuration = 20 * time.Second
+	// SplitDuration spreads the moves of a split. Those attendees need new suppliers, and so do their consumers.
+	SplitDuration = 20 * time.Second
 	// ipv6SiteBits is the usual prefix of one site.
 	ipv6SiteBits = 48
 )
@@ -78,7 +78,7 @@ func (table *Table) GetSplitDelay(applicant Applicant) time.Duration {
 	if !previous.IsValid() || int(previous.GroupCount) >= len(table.Groups) || table.selectGroup(applicant) == int(previous.Group) {
 		return 0
 	}
-	return splitDuration * time.Duration(applicant.Site>>16) >> 16 // The group follows from the low bits.
+	return SplitDuration * time.Duration(applicant.Site>>16) >> 16 // The group follows from the low bits.
 }
 
 // selectGroup keeps an attendee of a split site in its part. Each number of groups is a multiple of the smaller

@@ -76,7 +76,7 @@ func (audience *audience) noteReport(attendee *client, join *wire.Join, report *
 	}
 	attendee.presence.hasLeft = attendee.presence.hasLeft && join == nil
 	if attendee.site != nil && !attendee.isOfficeRelay {
-		attendee.presence.expiry, attendee.presence.peering = audience.now.Add(audienceTimeout), report.Reception.Peering
+		attendee.presence.expiry, attendee.presence.peering = audience.now.Add(audienceTimeout+report.Pause), report.Reception.Peering
 		counts := audience.owed.CountReception(&attendee.presence.cursor, &report.Reception)
 		if len(report.Reception.Seconds) > 0 {
 			attendee.presence.usesWHEP = report.Reception.IsForwarded

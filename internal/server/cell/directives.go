@@ -83,7 +83,7 @@ func (outbox *directiveSender) sendNewDirectives() {
 }
 
 func (outbox *directiveSender) canSendDirectives(attendee *client) bool {
-	return attendee.member != nil && !attendee.isMoving(outbox.now) && outbox.now.Sub(attendee.link.LastReceive) <= directiveSilence
+	return attendee.member != nil && !attendee.isMoving(outbox.now) && attendee.getSilence(outbox.now) <= directiveSilence
 }
 
 func (outbox *directiveSender) admitResend(attendee *client) bool {

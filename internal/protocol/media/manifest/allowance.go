@@ -9,6 +9,10 @@ const allowanceSteps = 8
 // may cause egress that the cell cannot refuse. The zero value is the lowest.
 type Allowance uint8
 
+// SteadyAllowance has no limit, and also says that a Ping would tell a member nothing new. Members on TCP then send only samples of
+// their reports; see wire.Report.IsSample.
+const SteadyAllowance Allowance = math.MaxUint8
+
 // NewAllowance returns the highest Allowance of at most bytesPerSecond.
 func NewAllowance(bytesPerSecond float64) Allowance {
 	return Allowance(min(allowanceSteps*math.Log2(max(bytesPerSecond, 1)), math.MaxUint8))

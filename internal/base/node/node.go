@@ -99,7 +99,7 @@ type Environment struct {
 	// BootID is equal in the processes of one computer whose clocks have the same origin. It is 0 if the driver cannot tell.
 	BootID uint64
 	// TakeStreamOverhead returns the wire bytes that TCP has sent to a stream endpoint on its own since the last call:
-	// acknowledgments and retransmissions, without the handshake. It is nil if the driver cannot tell.
+	// acknowledgments and retransmissions, without the handshake. Those of a nearly idle connection may count a second later. It is nil if the driver cannot tell.
 	TakeStreamOverhead func(destination Endpoint) int
 	// GetStreamState returns the state of the connection to a stream endpoint. It is nil if the driver opens no connections.
 	GetStreamState func(destination Endpoint) StreamState

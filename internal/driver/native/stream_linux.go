@@ -86,18 +86,22 @@ func (queue *kernelQueue) discardOnClose() {
 	})
 }
 
-// readOverhead returns the wire bytes of all acknowledgments and retransmissions of the connection. isSettled is true
-// if no more follow before the next write or read. The counters exist since Linux 4.19.
-func (queue *kernelQueue) readOverhead(ipHeaderBytes int) (byteCount int64, isSettled bool) {
-	isSettled = true
+// readOverhead returns the wire bytes of all acknowledgments and retransmissions of the connection. The counters exist since Linux 4.19.
+func (queue *kernelQueue) readOverhead(ipHeaderBytes int) (byteCount int64, state deliveryState) {
 	queue.callSocket(func(descriptor uintptr) {
-		if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			segmentCount := info.Segs_out - info.Data_segs_out + info.Total_retrans
-			byteCount = int64(segmentCount)*int64(ipHeaderBytes+segmentHeaderBytes) + int64(info.Bytes_retrans)
-			isSettled = info.Unacked == 0 && info.Notsent_bytes == 0
+		var info unix.TCPInfo
+		length := uint32(unix.SizeofTCPInfo)
+		// A failure leaves info zero.
+		_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, descriptor, unix.IPPROTO_TCP, unix.TCP_INFO, uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&length)), 0)
+		segmentCount := info.Segs_out - info.Data_segs_out + info.Total_retrans
+		byteCount = int64(segmentCount)*int64(ipHeaderBytes+segmentHeaderBytes) + int64(info.Bytes_retrans)
+		if info.Notsent_bytes+info.Retrans+info.Lost > 0 {
+			state = deliveryDelayed
+		} else if info.Unacked > 0 {
+			state = awaitingAcknowledgment
 		}
 	})
-	return byteCount, isSettled
+	return byteCount, state
 }
 
 // callSocket returns the result that call stores, which is 0 on failure and for a closed socket.

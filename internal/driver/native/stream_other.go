@@ -24,7 +24,9 @@ func (*kernelQueue) writeAvailable([]byte) int { return 0 }
 
 func (*kernelQueue) readUnsentBytes() int { return 0 }
 
-func (*kernelQueue) readOverhead(int) (byteCount int64, isSettled bool) { return 0, true }
+func (*kernelQueue) readOverhead(int) (byteCount int64, state deliveryState) {
+	return 0, deliveryComplete
+}
 
 func (*kernelQueue) readDelivery() (outstandingBytes int, acknowledgedBytes uint64, minRoundTrip time.Duration) {
 	return 0, 0, 0

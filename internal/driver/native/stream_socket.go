@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/meshrelay/internal/driver/streamwire"
@@ -12,6 +13,9 @@ import (
 
 // maxBacklogBytes is reached only by replies to a client's pings, since packets stop at maxQueuedBytes.
 const maxBacklogBytes = maxQueuedBytes + 64<<10
+
+// maxUncheckedBytes may be written without a reading of the kernel's queue, so that most answers to reports need none.
+const maxUncheckedBytes = 512
 
 const ipv4HeaderBytes, ipv6HeaderBytes = 20, 40
 
@@ -35,6 +39,9 @@ func (listener streamListener) Accept() (net.Conn, error) {
 // accepts at once, and leaves the remainder to a goroutine that exists only while there is one.
 type streamSocket struct {
 	net.Conn
+	sampler overheadSampler
+	// hasUnsentBytes is false if backlog, takenBytes and kernelBytes are all empty.
+	hasUnsentBytes atomic.Bool
 
 	mutex sync.Mutex
 	// kernel is nil until enableBacklog.
@@ -46,9 +53,11 @@ type streamSocket struct {
 	// kernelBytes was unsent in the kernel at kernelSampleTime.
 	kernelBytes      int
 	kernelSampleTime time.Time
-	// overheadBytes is the kernel's total at the last takeOverhead. isActive is true if it may have grown since.
+	// uncheckedBytes have been written since that sample.
+	uncheckedBytes int
+	// overheadBytes is the kernel's total at its last sample.
 	overheadBytes int64
-	isActive      bool
+	ipHeaderBytes int
 }
 
 // findStreamSocket returns the streamSocket that is connection or lies beneath its TLS layers, or nil.
@@ -67,8 +76,8 @@ func unwrapTLS(connection net.Conn) net.Conn {
 func (socket *streamSocket) enableBacklog() {
 	socket.mutex.Lock()
 	defer socket.mutex.Unlock()
-	socket.kernel = newKernelQueue(socket.Conn)
-	socket.overheadBytes, _ = socket.kernel.readOverhead(socket.getIPHeaderBytes())
+	socket.kernel, socket.ipHeaderBytes = newKernelQueue(socket.Conn), socket.getIPHeaderBytes()
+	socket.overheadBytes, _ = socket.kernel.readOverhead(socket.ipHeaderBytes)
 }
 
 func (socket *streamSocket) getIPHeaderBytes() int {
@@ -81,23 +90,29 @@ func (socket *streamSocket) getIPHeaderBytes() int {
 // Read implements net.Conn.
 func (socket *streamSocket) Read(buffer []byte) (int, error) {
 	count, err := socket.Conn.Read(buffer)
-	socket.mutex.Lock()
-	defer socket.mutex.Unlock()
-	socket.isActive = true
+	if count > 0 {
+		socket.sampler.noteTransfer(count)
+	}
 	return count, err
 }
 
-// takeOverhead returns the wire bytes of the acknowledgments and retransmissions since its last call. It makes no
-// system call for an idle connection, so a delayed acknowledgment may count only after the next read or write.
+// takeOverhead returns the wire bytes of the acknowledgments and retransmissions since its last call, as far as they are sampled.
+// Its calls must be serialized. A delayed acknowledgment may count only after the next read or write.
 func (socket *streamSocket) takeOverhead() int {
-	socket.mutex.Lock()
-	defer socket.mutex.Unlock()
-	if !socket.isActive {
+	if !socket.sampler.takeDueSample(getUptime) {
 		return 0
 	}
+	socket.mutex.Lock()
+	defer socket.mutex.Unlock()
 	previous := socket.overheadBytes
-	total, isSettled := socket.kernel.readOverhead(socket.getIPHeaderBytes())
-	socket.overheadBytes, socket.isActive = max(total, previous), !isSettled || socket.hasWriter
+	total, state := socket.kernel.readOverhead(socket.ipHeaderBytes)
+	if socket.hasWriter {
+		state = deliveryDelayed
+	}
+	if socket.sampler.noteState(state); state == deliveryDelayed {
+		socket.sampleKernelQueue()
+	}
+	socket.overheadBytes = max(total, previous)
 	return int(socket.overheadBytes - previous)
 }
 
@@ -115,14 +130,17 @@ func (socket *streamSocket) Write(data []byte) (int, error) {
 	if socket.takenBytes+len(socket.backlog)+len(data) > maxBacklogBytes {
 		return 0, errBacklogFull
 	}
-	socket.isActive = true
+	socket.sampler.noteTransfer(len(data))
 	remainder := data
 	if !socket.hasWriter && len(data) > 0 {
 		remainder = data[socket.kernel.writeAvailable(data):]
-		socket.sampleKernelQueue()
+		if socket.uncheckedBytes += len(data); socket.uncheckedBytes >= maxUncheckedBytes || socket.kernelBytes > 0 {
+			socket.sampleKernelQueue()
+		}
 	}
 	if socket.backlog = append(socket.backlog, remainder...); len(remainder) > 0 && !socket.hasWriter {
 		socket.hasWriter = true
+		socket.hasUnsentBytes.Store(true)
 		go socket.writeBacklog()
 	}
 	return len(data), nil
@@ -149,9 +167,10 @@ func (socket *streamSocket) CloseWrite() error {
 
 // sampleKernelQueue needs the mutex. It is cheapest right after a write, while the socket is in the cache.
 func (socket *streamSocket) sampleKernelQueue() {
-	if socket.kernelBytes = socket.kernel.readUnsentBytes(); socket.kernelBytes > 0 {
+	if socket.kernelBytes, socket.uncheckedBytes = socket.kernel.readUnsentBytes(), 0; socket.kernelBytes > 0 {
 		socket.kernelSampleTime = time.Now()
 	}
+	socket.hasUnsentBytes.Store(socket.kernelBytes > 0 || socket.hasWriter)
 }
 
 // writeBacklog writes until the backlog is empty. It closes the connection on failure.
@@ -173,6 +192,7 @@ func (socket *streamSocket) writeBacklog() {
 		}
 	}
 	socket.backlog, socket.hasWriter = nil, false
+	socket.hasUnsentBytes.Store(socket.kernelBytes > 0)
 }
 
 func (socket *streamSocket) writeWithTimeout(data []byte) error {
@@ -185,6 +205,9 @@ func (socket *streamSocket) writeWithTimeout(data []byte) error {
 
 // getBacklogBytes returns the bytes that the kernel has not accepted.
 func (socket *streamSocket) getBacklogBytes() int {
+	if !socket.hasUnsentBytes.Load() {
+		return 0
+	}
 	socket.mutex.Lock()
 	defer socket.mutex.Unlock()
 	return socket.takenBytes + len(socket.backlog)
@@ -192,6 +215,9 @@ func (socket *streamSocket) getBacklogBytes() int {
 
 // getUnsentBytes returns the backlog and the bytes that the kernel has not transmitted.
 func (socket *streamSocket) getUnsentBytes() int {
+	if !socket.hasUnsentBytes.Load() {
+		return 0
+	}
 	socket.mutex.Lock()
 	defer socket.mutex.Unlock()
 	if socket.kernelBytes > 0 && time.Since(socket.kernelSampleTime) >= kernelSampleLifetime {

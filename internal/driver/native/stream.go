@@ -23,6 +23,8 @@ const (
 	frameHeaderBytes = 4
 	// maxQueuedBytes bounds the queue of one connection. It holds a 300 kB frame with room to spare.
 	maxQueuedBytes = 512 << 10
+	// maxPooledQueueBytes holds a key frame at the usual bit rates.
+	maxPooledQueueBytes = 128 << 10
 	// streamTimeout closes a connection that accepts no write, or delivers no message, for this long.
 	streamTimeout = 30 * time.Second
 	// kernelSampleLifetime bounds the rate of system calls that read the kernel's queue length.
@@ -44,8 +46,6 @@ type stream struct {
 	cancel        context.CancelFunc
 	// isUnflushed belongs to the machine's context.
 	isUnflushed bool
-	// isFlushPending is true while a goroutine of Streams.Flush has yet to write the queue.
-	isFlushPending atomic.Bool
 	// hasSession is true once the machine has sent a packet of an authenticated session.
 	hasSession atomic.Bool
 	// accepted is the client's connection, or nil. Streams.mutex guards anonymousElement, its entry in Streams.anonymous.
@@ -58,49 +58,60 @@ type stream struct {
 	// hasEnded is true while a connection that this machine opened stays registered for redialDelay.
 	hasEnded atomic.Bool
 
-	mutex sync.Mutex
-	// queue holds frameHeaderBytes of room, and then each packet after its length.
-	queue []byte
-	// socket and writeMessage are nil until the stream is connected.
+	// socket and writeMessage are set once, before isConnected.
 	writeMessage messageWriter
 	socket       *streamSocket
+	isConnected  atomic.Bool
+	// queuedBytes counts queue and the buffer that the writer has taken from it.
+	queuedBytes atomic.Int64
+
+	// mutex guards the next fields, and is never held during a write.
+	mutex sync.Mutex
+	// queue is nil, or holds frameHeaderBytes of room and then each packet after its length.
+	queue *[]byte
+	// hasWriter is true from claimWriter to the end of writeQueue.
+	hasWriter bool
 }
+
+// queueBuffers holds the values of stream.queue. An idle connection then has none, and a busy one gets one that is in the cache.
+var queueBuffers = sync.Pool{New: func() any { return new(make([]byte, frameHeaderBytes)) }}
 
 func newStream(address netip.AddrPort, counters *Counters, handlePackets func(packets []Packet)) *stream {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &stream{address: address, counters: counters, handlePackets: handlePackets, ctx: ctx, cancel: cancel, queue: make([]byte, frameHeaderBytes)}
+	return &stream{address: address, counters: counters, handlePackets: handlePackets, ctx: ctx, cancel: cancel}
 }
 
 func (stream *stream) enqueuePacket(packet []byte) bool {
-	stream.mutex.Lock()
-	defer stream.mutex.Unlock()
-	queuedBytes := len(stream.queue) + streamwire.PacketLengthBytes + len(packet)
-	if stream.socket != nil {
-		queuedBytes += stream.socket.getBacklogBytes()
+	addedBytes := streamwire.PacketLengthBytes + len(packet)
+	totalBytes := int(stream.queuedBytes.Load()) + addedBytes
+	if stream.isConnected.Load() {
+		totalBytes += stream.socket.getBacklogBytes()
 	}
-	if queuedBytes > maxQueuedBytes || len(packet) > maxDatagramBytes {
+	if totalBytes > maxQueuedBytes || len(packet) > maxDatagramBytes {
 		return false
 	}
-	stream.queue = streamwire.AppendPacket(stream.queue, packet)
+	stream.queuedBytes.Add(int64(addedBytes))
+	stream.mutex.Lock()
+	defer stream.mutex.Unlock()
+	if stream.queue == nil {
+		stream.queue, _ = queueBuffers.Get().(*[]byte)
+	}
+	*stream.queue = streamwire.AppendPacket(*stream.queue, packet)
 	return true
 }
 
 func (stream *stream) getUnsentBytes() int {
-	stream.mutex.Lock()
-	defer stream.mutex.Unlock()
-	if stream.socket == nil {
-		return len(stream.queue) - frameHeaderBytes
+	if !stream.isConnected.Load() {
+		return int(stream.queuedBytes.Load())
 	}
-	return len(stream.queue) - frameHeaderBytes + stream.socket.getUnsentBytes()
+	return int(stream.queuedBytes.Load()) + stream.socket.getUnsentBytes()
 }
 
 func (stream *stream) getState() node.StreamState {
-	stream.mutex.Lock()
-	defer stream.mutex.Unlock()
 	switch {
 	case stream.hasEnded.Load():
 		return node.StreamClosed
-	case stream.socket == nil:
+	case !stream.isConnected.Load():
 		return node.StreamConnecting
 	default:
 		return node.StreamOpen
@@ -108,31 +119,46 @@ func (stream *stream) getState() node.StreamState {
 }
 
 func (stream *stream) takeOverhead() int {
-	stream.mutex.Lock()
-	defer stream.mutex.Unlock()
-	if stream.socket == nil {
+	if !stream.isConnected.Load() {
 		return 0
 	}
 	return stream.socket.takeOverhead()
 }
 
-// flushQueue writes the queue without blocking.
-func (stream *stream) flushQueue() {
+// claimWriter reports whether the caller must call writeQueue. Otherwise the current writer or attachSocket writes the queue.
+func (stream *stream) claimWriter() bool {
 	stream.mutex.Lock()
 	defer stream.mutex.Unlock()
-	if stream.socket == nil {
-		return
+	if stream.hasWriter || !stream.isConnected.Load() {
+		return false
 	}
-	for remainder := stream.queue; len(remainder) > frameHeaderBytes; {
-		length := getMessageLength(remainder[frameHeaderBytes:])
-		if stream.writeMessage(remainder[:frameHeaderBytes+length]) != nil {
-			_ = stream.socket.Close() // The reader then fails, and ends the stream.
-			break
+	stream.hasWriter = true
+	return true
+}
+
+// takeQueue returns the queue, or nil, which ends the caller's claim.
+func (stream *stream) takeQueue() (taken *[]byte) {
+	stream.mutex.Lock()
+	defer stream.mutex.Unlock()
+	taken, stream.queue, stream.hasWriter = stream.queue, nil, stream.queue != nil
+	return taken
+}
+
+// writeQueue writes without blocking until the queue is empty.
+func (stream *stream) writeQueue() {
+	for taken := stream.takeQueue(); taken != nil; taken = stream.takeQueue() {
+		for remainder := *taken; len(remainder) > frameHeaderBytes; {
+			length := getMessageLength(remainder[frameHeaderBytes:])
+			if stream.writeMessage(remainder[:frameHeaderBytes+length]) != nil {
+				stream.socket.abort() // The reader then fails, and ends the stream.
+				break
+			}
+			remainder = remainder[length:] // The end of this message is the room for the next header.
 		}
-		remainder = remainder[length:] // The end of this message is the room for the next header.
-	}
-	if stream.queue = stream.queue[:frameHeaderBytes]; cap(stream.queue) > 2*streamwire.MaxMessageBytes {
-		stream.queue = make([]byte, frameHeaderBytes)
+		stream.queuedBytes.Add(int64(frameHeaderBytes - len(*taken)))
+		if *taken = (*taken)[:frameHeaderBytes]; cap(*taken) <= maxPooledQueueBytes {
+			queueBuffers.Put(taken)
+		}
 	}
 }
 
@@ -175,10 +201,10 @@ func (stream *stream) serveConnection(webSocket *websocket.Conn, socket *streamS
 // attachSocket sends the queued packets, and all later ones, with writeMessage.
 func (stream *stream) attachSocket(socket *streamSocket, writeMessage messageWriter) {
 	socket.enableBacklog()
-	stream.mutex.Lock()
 	stream.socket, stream.writeMessage = socket, writeMessage
-	stream.mutex.Unlock()
-	stream.flushQueue()
+	if stream.isConnected.Store(true); stream.claimWriter() {
+		stream.writeQueue()
+	}
 }
 
 // getMessageLength returns the length of the longest run of whole packets of queue that fits a message.

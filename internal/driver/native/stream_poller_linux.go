@@ -67,8 +67,6 @@ func (poller *streamPoller) closePoller() { _, _ = poller.all.Close(), poller.ti
 
 // adoptStream reports whether the poller has taken over the reading of accepted from the calling goroutine.
 func (poller *streamPoller) adoptStream(accepted *stream) bool {
-	accepted.mutex.Lock()
-	defer accepted.mutex.Unlock()
 	socket := accepted.socket
 	socket.mutex.Lock()
 	defer socket.mutex.Unlock()

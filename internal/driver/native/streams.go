@@ -126,26 +126,23 @@ func (streams *Streams) isFull() bool {
 // Flush writes the queued packets, with one system call per connection. The caller makes the first flushGroupLength of them.
 // Goroutines make the others, so that the number of connections is bounded by all processors and not by the machine's one.
 func (streams *Streams) Flush() {
-	var delegated []*stream
-	for index, target := range streams.unflushed {
+	claimed := slices.DeleteFunc(streams.unflushed, func(target *stream) bool {
 		target.isUnflushed = false
-		if index >= flushGroupLength && target.isFlushPending.CompareAndSwap(false, true) {
-			delegated = append(delegated, target)
-		}
+		return !target.claimWriter()
+	})
+	ownCount := min(len(claimed), flushGroupLength)
+	for group := range slices.Chunk(slices.Clone(claimed[ownCount:]), flushGroupLength) {
+		go writeQueues(group)
 	}
-	for group := range slices.Chunk(delegated, flushGroupLength) {
-		go func() {
-			for _, target := range group {
-				target.isFlushPending.Store(false)
-				target.flushQueue()
-			}
-		}()
+	writeQueues(claimed[:ownCount])
+	clear(claimed)
+	streams.unflushed = claimed[:0]
+}
+
+func writeQueues(claimed []*stream) {
+	for _, target := range claimed {
+		target.writeQueue()
 	}
-	for _, target := range streams.unflushed[:min(len(streams.unflushed), flushGroupLength)] {
-		target.flushQueue()
-	}
-	clear(streams.unflushed)
-	streams.unflushed = streams.unflushed[:0]
 }
 
 // GetUnsentBytes returns the bytes for destination that are queued in this process or, on Linux,

@@ -36,7 +36,7 @@ func newEpoll(isWaitable bool) (*epoll, error) {
 }
 
 // changeWatch is epoll_ctl(2) for socket. Events then carry its descriptor.
-func (instance *epoll) changeWatch(operation int, socket syscall.RawConn, events uint32) error {
+func (instance *epoll) changeWatch(operation int, socket descriptorOwner, events uint32) error {
 	err := os.ErrClosed
 	_ = instance.raw.Control(func(own uintptr) {
 		_ = socket.Control(func(descriptor uintptr) {

@@ -6,7 +6,6 @@ import (
 	"net"
 	"os"
 	"sync"
-	"syscall"
 	"time"
 	"unsafe"
 
@@ -26,9 +25,7 @@ type polledConn struct {
 	net.Conn
 	poller     *streamPoller
 	stream     *stream
-	file       *os.File
-	raw        syscall.RawConn
-	descriptor int32
+	descriptor guardedDescriptor
 	writable   chan struct{}
 	closeOnce  sync.Once
 
@@ -53,7 +50,7 @@ type segmentReceiver struct {
 	age time.Duration
 }
 
-func (receiver *segmentReceiver) receiveBytes(socket syscall.RawConn, buffer []byte) (int, error) {
+func (receiver *segmentReceiver) receiveBytes(socket *guardedDescriptor, buffer []byte) (int, error) {
 	if receiver.callKernel == nil {
 		receiver.header.Iov, receiver.header.Iovlen, receiver.header.Control = &receiver.vector, 1, (*byte)(unsafe.Pointer(&receiver.control))
 		receiver.callKernel = func(descriptor uintptr) {
@@ -87,21 +84,17 @@ func newPolledConn(poller *streamPoller, accepted *stream) (*polledConn, error) 
 	if err != nil {
 		return nil, err
 	}
-	// os.NewFile polls no blocking descriptor. Nobody uses the original meanwhile, which shares the mode.
-	_ = unix.SetNonblock(descriptor, false)
-	file := os.NewFile(uintptr(descriptor), "tcp")
-	_ = unix.SetNonblock(descriptor, true)
-	raw, _ := file.SyscallConn() // It fails only for a nil file.
+	connection := &polledConn{
+		Conn: accepted.socket.Conn, poller: poller, stream: accepted, descriptor: guardedDescriptor{number: int32(descriptor)},
+		writable: make(chan struct{}, 1), lastRead: ReadClock(),
+	}
 	// EPOLLOUT causes a first read, of what crypto/tls has buffered.
-	if err := poller.all.changeWatch(unix.EPOLL_CTL_ADD, raw, unix.EPOLLIN|unix.EPOLLOUT); err != nil {
-		return nil, errors.Join(err, file.Close())
+	if err := poller.all.changeWatch(unix.EPOLL_CTL_ADD, &connection.descriptor, unix.EPOLLIN|unix.EPOLLOUT); err != nil {
+		return nil, errors.Join(err, unix.Close(descriptor))
 	}
 	_ = original.Close()                                                        // The duplicate keeps the socket open.
 	_ = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1) // Without it, packets are dated by their poll.
-	return &polledConn{
-		Conn: accepted.socket.Conn, poller: poller, stream: accepted, file: file, raw: raw, descriptor: int32(descriptor),
-		writable: make(chan struct{}, 1), lastRead: ReadClock(),
-	}, nil
+	return connection, nil
 }
 
 // Read implements net.Conn.
@@ -109,7 +102,7 @@ func (connection *polledConn) Read(buffer []byte) (int, error) {
 	if connection.quotaBytes <= 0 || len(buffer) == 0 {
 		return 0, os.ErrDeadlineExceeded
 	}
-	count, err := connection.poller.segments.receiveBytes(connection.raw, buffer)
+	count, err := connection.poller.segments.receiveBytes(&connection.descriptor, buffer)
 	switch {
 	case errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.EINTR):
 		return 0, os.ErrDeadlineExceeded
@@ -129,7 +122,7 @@ func (connection *polledConn) Read(buffer []byte) (int, error) {
 func (connection *polledConn) Write(data []byte) (writtenBytes int, err error) {
 	for {
 		var count int
-		if closeErr := connection.raw.Control(func(descriptor uintptr) {
+		if closeErr := connection.descriptor.Control(func(descriptor uintptr) {
 			count, err = unix.SendmsgN(int(descriptor), data[writtenBytes:], nil, nil, unix.MSG_NOSIGNAL)
 		}); closeErr != nil || err != nil && !errors.Is(err, unix.EAGAIN) {
 			return writtenBytes, errors.Join(closeErr, err)
@@ -137,7 +130,7 @@ func (connection *polledConn) Write(data []byte) (writtenBytes int, err error) {
 		if writtenBytes += max(count, 0); writtenBytes == len(data) {
 			return writtenBytes, nil
 		}
-		if err := connection.poller.all.changeWatch(unix.EPOLL_CTL_MOD, connection.raw, unix.EPOLLIN|unix.EPOLLOUT); err != nil {
+		if err := connection.poller.all.changeWatch(unix.EPOLL_CTL_MOD, &connection.descriptor, unix.EPOLLIN|unix.EPOLLOUT); err != nil {
 			return writtenBytes, err
 		}
 		select {
@@ -149,7 +142,7 @@ func (connection *polledConn) Write(data []byte) (writtenBytes int, err error) {
 }
 
 func (connection *polledConn) resumeWriter() {
-	_ = connection.poller.all.changeWatch(unix.EPOLL_CTL_MOD, connection.raw, unix.EPOLLIN) // It fails only after Close.
+	_ = connection.poller.all.changeWatch(unix.EPOLL_CTL_MOD, &connection.descriptor, unix.EPOLLIN) // It fails only after Close.
 	signalWakeup(connection.writable)
 }
 
@@ -161,5 +154,5 @@ func (connection *polledConn) Close() error {
 	connection.closeOnce.Do(func() { connection.poller.removeConnection(connection) })
 	defer signalWakeup(connection.writable)
 	_ = connection.Conn.Close() // It reports the closed original descriptor.
-	return connection.file.Close()
+	return connection.descriptor.closeDescriptor()
 }

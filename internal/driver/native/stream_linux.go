@@ -18,7 +18,7 @@ const segmentHeaderBytes = 32
 // kernelQueue is the send queue of a TCP socket. Calls of its methods must be serialized.
 type kernelQueue struct {
 	// raw is nil if the connection has no descriptor.
-	raw syscall.RawConn
+	raw descriptorOwner
 	// isWritable is false if a TLS layer lies between the connection and raw.
 	isWritable bool
 	// data and result are the argument and the result of the two functions, which are allocated once.

@@ -79,7 +79,7 @@ func (poller *streamPoller) adoptStream(accepted *stream) bool {
 	if err != nil {
 		return false
 	}
-	socket.Conn, socket.kernel.raw, poller.connections[connection.descriptor] = connection, connection.raw, connection
+	socket.Conn, socket.kernel.raw, poller.connections[connection.descriptor.number] = connection, &connection.descriptor, connection
 	return true
 }
 
@@ -92,7 +92,7 @@ func (poller *streamPoller) getConnection(descriptor int32) (connection *polledC
 func (poller *streamPoller) removeConnection(connection *polledConn) {
 	poller.mutex.Lock()
 	defer poller.mutex.Unlock()
-	delete(poller.connections, connection.descriptor)
+	delete(poller.connections, connection.descriptor.number)
 }
 
 func (poller *streamPoller) receiveBatch(handlePackets func(packets []Packet)) (hasMore bool) {
@@ -136,7 +136,7 @@ func (poller *streamPoller) readConnection(now clock.Instant, connection *polled
 		poller.endConnection(connection)
 	} else if totalBytes >= timedBytes {
 		if connection.timedUntil == 0 {
-			_ = poller.timed.changeWatch(unix.EPOLL_CTL_ADD, connection.raw, unix.EPOLLIN|unix.EPOLLET) // The polls still read it.
+			_ = poller.timed.changeWatch(unix.EPOLL_CTL_ADD, &connection.descriptor, unix.EPOLLIN|unix.EPOLLET) // The polls still read it.
 		}
 		connection.timedUntil = now.Add(timedDuration)
 	}
@@ -157,7 +157,7 @@ func (poller *streamPoller) sweepConnections(now clock.Instant) {
 		if now.Sub(connection.lastRead) > streamTimeout {
 			poller.endConnection(connection)
 		} else if connection.timedUntil != 0 && now >= connection.timedUntil {
-			connection.timedUntil, _ = 0, poller.timed.changeWatch(unix.EPOLL_CTL_DEL, connection.raw, 0)
+			connection.timedUntil, _ = 0, poller.timed.changeWatch(unix.EPOLL_CTL_DEL, &connection.descriptor, 0)
 		}
 	}
 }

@@ -75,6 +75,7 @@ func OpenHost(config HostConfig) (*Host, error) {
 	host.localAddress = localAddressCache{boundAddress: socket.GetAddress(), routeTarget: config.RouteTarget}
 	host.Loop = NewLoop(config.ReadClock, func() {
 		host.Socket.Flush()
+		host.Streams.isSaturated = host.load.isSaturated
 		host.Streams.Flush()
 	})
 	host.Streams = NewStreams(StreamConfig{

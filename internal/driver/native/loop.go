@@ -46,6 +46,7 @@ type Loop struct {
 	// busyTime is the duration of all batches of calls before the one that began at batchStart.
 	busyTime   time.Duration
 	batchStart time.Time
+	load       loadMeter
 
 	taskMutex sync.Mutex
 	tasks     []func(now clock.Instant)
@@ -207,6 +208,7 @@ func (loop *Loop) endBatch() {
 		loop.machine.HandleTimeout(loop.now)
 		deadline = loop.machine.GetNextDeadline()
 	}
+	loop.load.addSample(getUptime(), loop.getBusyTime())
 	loop.flush()
 	if state := loop.polling.Load(); state != nil {
 		state.deadline.Store(int64(deadline))

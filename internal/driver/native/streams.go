@@ -29,6 +29,9 @@ const (
 	maxStreamCount = 16384
 	// flushGroupLength writes take up to a millisecond, against which the wakeup of a thread is small.
 	flushGroupLength = 32
+	// maxOwnWriteCount writes delay a machine that has time for them by about one poll interval. A saturated one makes only
+	// minOwnWriteCount, which take as long as waking a thread.
+	minOwnWriteCount, maxOwnWriteCount = 2, 128
 	// closeTimeout bounds the close handshake with a refused client.
 	closeTimeout = 5 * time.Second
 	// dialTimeout covers TCP, a proxy, TLS and the WebSocket handshake on a slow link.
@@ -60,6 +63,8 @@ type Streams struct {
 	config   StreamConfig
 	// unflushed lists the streams with packets queued since the last Flush.
 	unflushed []*stream
+	// isSaturated belongs to the machine's context. It is true while the machine has no time for writes.
+	isSaturated bool
 	// poller is nil if every connection has a goroutine.
 	poller atomic.Pointer[streamPoller]
 
@@ -123,14 +128,17 @@ func (streams *Streams) isFull() bool {
 	return len(streams.streams)-streams.anonymous.Len() >= streams.maxCount
 }
 
-// Flush writes the queued packets, with one system call per connection. The caller makes the first flushGroupLength of them.
+// Flush writes the queued packets, with one system call per connection. The caller makes those that it has time for.
 // Goroutines make the others, so that the number of connections is bounded by all processors and not by the machine's one.
 func (streams *Streams) Flush() {
 	claimed := slices.DeleteFunc(streams.unflushed, func(target *stream) bool {
 		target.isUnflushed = false
 		return !target.claimWriter()
 	})
-	ownCount := min(len(claimed), flushGroupLength)
+	ownCount := min(len(claimed), maxOwnWriteCount)
+	if streams.isSaturated && ownCount > minOwnWriteCount {
+		ownCount = 0
+	}
 	for group := range slices.Chunk(slices.Clone(claimed[ownCount:]), flushGroupLength) {
 		go writeQueues(group)
 	}

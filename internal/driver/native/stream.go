@@ -55,6 +55,8 @@ type stream struct {
 	age     time.Duration
 	decoder frameDecoder
 	packets []Packet
+	// maxPacketBytes is the longest packet since the reader last reset it.
+	maxPacketBytes int
 	// hasEnded is true while a connection that this machine opened stays registered for redialDelay.
 	hasEnded atomic.Bool
 
@@ -244,7 +246,7 @@ func (stream *stream) deliverMessage(message []byte) error {
 		return errInvalidMessage
 	}
 	for index := range stream.packets {
-		stream.packets[index].age = stream.age
+		stream.packets[index].age, stream.maxPacketBytes = stream.age, max(stream.maxPacketBytes, len(stream.packets[index].Data))
 	}
 	stream.counters.countReceived(stream.packets)
 	stream.handlePackets(stream.packets)

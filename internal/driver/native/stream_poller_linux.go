@@ -17,7 +17,7 @@ import (
 const (
 	// streamEventCount bounds the connections of one poll, and with it how long they keep media waiting.
 	streamEventCount = 256
-	// A connection that sends timedBytes in one poll may be sending packet trains, and TCP keeps only the last arrival time. So its
+	// A connection that sends a packet of timedBytes may be sending packet trains, and TCP keeps only the last arrival time. So its
 	// data wakes the loop for timedDuration.
 	timedBytes    = 1000
 	timedDuration = 2 * time.Second
@@ -117,7 +117,7 @@ func (poller *streamPoller) receiveBatch(handlePackets func(packets []Packet)) (
 
 func (poller *streamPoller) readConnection(now clock.Instant, connection *polledConn, handlePackets func(packets []Packet)) {
 	source, totalBytes := connection.stream, 0
-	connection.quotaBytes, source.handlePackets = maxPolledReadBytes, handlePackets
+	connection.quotaBytes, source.handlePackets, source.maxPacketBytes = maxPolledReadBytes, handlePackets, 0
 	poller.segments.age = 0
 	var err error
 	for err == nil {
@@ -134,7 +134,7 @@ func (poller *streamPoller) readConnection(now clock.Instant, connection *polled
 	}
 	if !errors.Is(err, os.ErrDeadlineExceeded) {
 		poller.endConnection(connection)
-	} else if totalBytes >= timedBytes {
+	} else if source.maxPacketBytes >= timedBytes {
 		if connection.timedUntil == 0 {
 			_ = poller.timed.changeWatch(unix.EPOLL_CTL_ADD, &connection.descriptor, unix.EPOLLIN|unix.EPOLLET) // The polls still read it.
 		}

@@ -10,8 +10,12 @@ import (
 
 	"example.com/meshrelay/internal/app/config"
 	"example.com/meshrelay/internal/app/daemon"
+	"example.com/meshrelay/internal/driver/hugepages"
 	"example.com/meshrelay/internal/protocol/control"
 )
+
+// hugePageHeapBytes is the heap of a server with about 10,000 pages. Memory beyond it only has small pages.
+const hugePageHeapBytes = 512 << 20
 
 type serverCommand struct {
 	Config        string        `required:"" type:"path" env:"MESHRELAY_SERVER_CONFIG" placeholder:"FILE" help:"The server.yaml that init wrote."`
@@ -29,6 +33,7 @@ func (command *serverCommand) Run(ctx context.Context, logger *slog.Logger) erro
 	if err != nil {
 		return err
 	}
+	hugepages.ReserveHeap(hugePageHeapBytes)
 	go func() {
 		for range hangups {
 			if reloaded, err := command.loadConfig(); err != nil {

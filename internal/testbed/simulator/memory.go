@@ -1,8 +1,8 @@
 package simulator
 
 import (
+	"example.com/meshrelay/internal/driver/hugepages"
 	"example.com/meshrelay/internal/testbed/plan"
-	"example.com/meshrelay/internal/testbed/simulator/engine"
 )
 
 // A generous estimate of the heap, including garbage. Memory beyond it only has small pages.
@@ -10,5 +10,5 @@ const baseHeapBytes, heapBytesPerAttendee = 4 << 30, 1 << 20
 
 // TuneMemory prepares the Go heap for one large run. It affects the whole process.
 func TuneMemory(run *plan.Plan) {
-	engine.ReserveHugePages(baseHeapBytes + int64(len(run.Attendees))*heapBytesPerAttendee)
+	hugepages.ReserveHeap(baseHeapBytes + int64(len(run.Attendees))*heapBytesPerAttendee)
 }

@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"example.com/meshrelay/internal/testbed/simulator/engine"
+	"example.com/meshrelay/internal/driver/hugepages"
 )
 
 const (
@@ -35,6 +35,6 @@ func prepareHeap(hosts []int, serverHostEnd int) (ballast []byte) {
 	ballastBytes = min(ballastBytes, int64(float64(system.Totalram)*float64(system.Unit)*maxBallastShare))
 	debug.SetGCPercent(100 * (heapGrowthFactor - 1))
 	ballast = make([]byte, ballastBytes)
-	engine.ReserveHugePages(2 * heapGrowthFactor * ballastBytes)
+	hugepages.ReserveHeap(2 * heapGrowthFactor * ballastBytes)
 	return ballast
 }

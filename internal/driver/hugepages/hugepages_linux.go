@@ -1,4 +1,4 @@
-package engine
+package hugepages
 
 import (
 	"runtime/debug"
@@ -6,10 +6,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// ReserveHugePages makes Linux back the next heapBytes of the Go heap with transparent huge pages, where
-// those need madvise. A large simulation is bound by cache and TLB misses. It allocates that much
+// ReserveHeap makes Linux back the next heapBytes of the Go heap with transparent huge pages, where
+// those need madvise. A server and a large simulation are bound by cache and TLB misses. It allocates that much
 // without touching it, marks it and frees it, so no memory becomes resident.
-func ReserveHugePages(heapBytes int64) {
+func ReserveHeap(heapBytes int64) {
 	var system unix.Sysinfo_t
 	if unix.Sysinfo(&system) != nil {
 		return

@@ -1,0 +1,2 @@
+// Package hugepages backs the Go heap with transparent huge pages.
+package hugepages

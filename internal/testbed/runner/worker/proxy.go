@@ -5,11 +5,13 @@ package worker
 import (
 	"fmt"
 	"net/netip"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"example.com/meshrelay/internal/base/node"
 	"example.com/meshrelay/internal/driver/native"
+	"example.com/meshrelay/internal/link/stun"
 	"example.com/meshrelay/internal/testbed/checker"
 	"example.com/meshrelay/internal/testbed/link"
 	"example.com/meshrelay/internal/testbed/plan"
@@ -27,6 +29,8 @@ const (
 	probeFlowTimeout  = 5 * time.Second
 	maxProbeCount     = 2
 	flowSweepInterval = time.Second
+	// maxSweepCount flows take up to 2 ms to close.
+	maxSweepCount = 64
 )
 
 // flowKey names the packets between one of a server's emulated ports and one emulated remote endpoint.
@@ -38,12 +42,17 @@ type flowKey struct {
 // flow is a real socket or connection to the server process whose source is the remote endpoint's
 // visible address. What the server sends to that address therefore comes back on the flow.
 type flow struct {
+	key flowKey
+	// index is the flow's index in serverProxy.flowList.
+	index int
 	// socket is -1 if the flow has a bridge.
 	socket  int
 	bridge  *streamBridge
 	lastUse time.Duration
 	// packetCount counts the packets to the server.
 	packetCount int
+	// stunCount of them were STUN requests, and replyCount packets came back.
+	stunCount, replyCount int
 }
 
 // hasEnded is true for a connection that the server or the client has closed, and for a UDP flow after its timeout.
@@ -51,7 +60,9 @@ func (flow *flow) hasEnded(now time.Duration) bool {
 	if flow.bridge != nil {
 		return flow.bridge.hasEnded()
 	}
-	return flow.lastUse < now-flowTimeout || flow.packetCount <= maxProbeCount && flow.lastUse < now-probeFlowTimeout
+	// Each of a page's peer connections asks from another port, so these would be most of the descriptors.
+	isAnsweredSTUN := flow.stunCount > 0 && flow.stunCount == flow.packetCount && flow.replyCount >= flow.stunCount
+	return isAnsweredSTUN || flow.lastUse < now-flowTimeout || flow.packetCount <= maxProbeCount && flow.lastUse < now-probeFlowTimeout
 }
 
 // serverProxy connects a server process to its host in the link model. Only its loop uses it.
@@ -61,12 +72,15 @@ type serverProxy struct {
 	host      *link.Host
 	process   *serverProcess
 	flows     map[flowKey]*flow
+	// flowList has the values of flows. The sweep has checked those from sweepIndex on.
+	flowList   []*flow
+	sweepIndex int
 	// waitingBridges holds the bridges that have output or do not read.
 	waitingBridges []*streamBridge
 	// bridgeInput and bridgePackets are the bridges' scratch space.
 	bridgeInput                   []byte
 	bridgePackets                 []native.Packet
-	nextSweepTime, nextSampleTime time.Duration
+	lastSweepTime, nextSampleTime time.Duration
 	// uploadedBytes is the count of host, for the first proxy.
 	uploadedBytes atomic.Int64
 }
@@ -133,14 +147,14 @@ func (server *serverProxy) getOrOpenFlow(key flowKey) *flow {
 	if machineIndex >= len(server.process.addresses) {
 		return nil
 	}
-	opened := &flow{socket: -1}
+	opened := &flow{key: key, index: len(server.flowList), socket: -1}
 	if key.remote.IsStream {
 		opened.bridge = server.dialBridge(key)
 	} else if err := server.openFlowSocket(key, opened, server.process.addresses[machineIndex]); err != nil {
 		server.loop.worker.noteProblem(fmt.Errorf("open a flow to %s: %w", server.process.name, err))
 		return nil
 	}
-	server.flows[key] = opened
+	server.flows[key], server.flowList = opened, append(server.flowList, opened)
 	return opened
 }
 
@@ -153,7 +167,10 @@ func (server *serverProxy) openFlowSocket(key flowKey, opened *flow, destination
 			return err
 		}
 	}
-	return server.loop.addSocket(opened.socket, func(data []byte) { server.host.SendPacket(server.loop.readClock(), key.port, key.remote, data) })
+	return server.loop.addSocket(opened.socket, func(data []byte) {
+		opened.replyCount++
+		server.host.SendPacket(server.loop.readClock(), key.port, key.remote, data)
+	})
 }
 
 // ReceivePacket implements link.Receiver.
@@ -167,6 +184,9 @@ func (server *serverProxy) ReceivePacket(now time.Duration, port uint16, source 
 		target.bridge.sendPacket(data)
 		return
 	}
+	if stun.IsRequest(data) {
+		target.stunCount++
+	}
 	server.loop.output.addDatagram(target.socket, data)
 }
 
@@ -174,27 +194,41 @@ func (server *serverProxy) ReceivePacket(now time.Duration, port uint16, source 
 func (server *serverProxy) maintainFlows() {
 	server.resumeBridges()
 	server.publishTraffic()
-	if now := server.loop.now; now >= server.nextSweepTime {
-		server.nextSweepTime = now + flowSweepInterval
-		for key, candidate := range server.flows {
-			if candidate.hasEnded(now) {
-				server.closeFlow(key)
-			}
+	server.sweepFlows(server.loop.now)
+}
+
+// sweepFlows checks each flow once in about flowSweepInterval. All at once would delay the packets of 4,000 pages by over 10 ms.
+func (server *serverProxy) sweepFlows(now time.Duration) {
+	elapsed := min(now-server.lastSweepTime, flowSweepInterval)
+	count := min(int(time.Duration(len(server.flowList))*elapsed/flowSweepInterval), maxSweepCount)
+	if count > 0 || elapsed < 0 {
+		server.lastSweepTime = now
+	}
+	for range count {
+		if server.sweepIndex == 0 || server.sweepIndex > len(server.flowList) {
+			server.sweepIndex = len(server.flowList)
+		}
+		if server.sweepIndex--; server.flowList[server.sweepIndex].hasEnded(now) {
+			server.closeFlow(server.flowList[server.sweepIndex])
 		}
 	}
 }
 
-func (server *serverProxy) closeFlow(key flowKey) {
-	if closed := server.flows[key]; closed.bridge != nil {
+// closeFlow gives the index of closed to the last flow.
+func (server *serverProxy) closeFlow(closed *flow) {
+	if closed.bridge != nil {
 		closed.bridge.closeConnections()
 	} else {
 		server.loop.closeSocket(closed.socket)
 	}
-	delete(server.flows, key)
+	delete(server.flows, closed.key)
+	last := server.flowList[len(server.flowList)-1]
+	server.flowList[closed.index], last.index = last, closed.index
+	server.flowList = slices.Delete(server.flowList, len(server.flowList)-1, len(server.flowList))
 }
 
 func (server *serverProxy) closeFlows() {
-	for key := range server.flows {
-		server.closeFlow(key)
+	for len(server.flowList) > 0 {
+		server.closeFlow(server.flowList[0])
 	}
 }

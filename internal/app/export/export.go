@@ -144,14 +144,18 @@ func (job *exportJob) writeFiles(recording *archive.Archive) (Summary, error) {
 		StartTime: selection.StartTime, DurationSeconds: selection.Duration.Seconds(),
 		Files: []MediaFile{}, TextFiles: textFiles, AutomaticLanguages: automaticLanguages, Withheld: selection.Withheld, Title: job.options.Title, Chapters: selection.Chapters,
 	}
-	var voices []*MediaFile
+	var voices, interpreters []*MediaFile
 	for _, result := range results {
 		if result == nil {
 			continue
 		}
 		summary.Files = append(summary.Files, *result)
-		if result.HasAudio && result.splitter != nil {
+		switch {
+		case !result.HasAudio || result.splitter == nil:
+		case result.Language == media.OriginalLanguage:
 			voices = append(voices, result)
+		default:
+			interpreters = append(interpreters, result)
 		}
 	}
 	var mixError error
@@ -159,10 +163,13 @@ func (job *exportJob) writeFiles(recording *archive.Archive) (Summary, error) {
 		mixError = job.writeMixedFile(programme, voices, listInsets(selection.Files, results))
 		if mixError == nil {
 			summary.Files = append(summary.Files, MediaFile{Path: MixedFileName, HasAudio: len(voices) > 0, VideoFrameCount: programme.VideoFrameCount})
-			job.reportProgress(MixingStage, 1, 1)
-		} else {
-			_ = os.Remove(job.getWorkPath(MixedFileName)) // On a full disk, this makes room for the summary.
+			mixError = job.writeLanguageFiles(&summary, programme, voices, interpreters)
 		}
+		if mixError == nil {
+			job.reportProgress(MixingStage, 1, 1)
+		}
+		// On a full disk, these make room for the summary.
+		_, _ = os.Remove(job.getWorkPath(MixedFileName)), os.RemoveAll(job.getWorkPath(mixDirectory))
 	}
 	return summary, errors.Join(mixError, job.writeSummary(summary))
 }

@@ -95,9 +95,11 @@ func (stream *indexedStream) addDecodableFrames(track *Track, first, end int) (s
 
 // indexedSource is one epoch of one speaker.
 type indexedSource struct {
-	id      history.Source
-	person  control.SpeakerState
-	streams [media.RecordedKindCount]indexedStream
+	id     history.Source
+	person control.SpeakerState
+	// language is from the chunks, so that an interpreter stays out of the programme even if the log lacks the binding.
+	language media.Language
+	streams  [media.RecordedKindCount]indexedStream
 	// start and end are the programme times of the first and the last frame on air.
 	start, end time.Duration
 }
@@ -126,7 +128,7 @@ func (index frameIndex) addChunk(chunk media.Chunk) {
 		index[id] = &indexedSource{id: id}
 	}
 	stream := &index[id].streams[chunk.Stream.Kind]
-	stream.id = chunk.Stream
+	stream.id, index[id].language = chunk.Stream, max(index[id].language, header.Language)
 	stream.counters.AddCounter(chunk.Stream, chunk.Counter)
 	if header.Index != 0 {
 		return

@@ -13,11 +13,13 @@ import (
 // MediaFile describes one playable file of an export. All start at the programme's start.
 type MediaFile struct {
 	// Path is relative to the output directory, with forward slashes.
-	Path            string          `json:"path"`
-	Speaker         media.SpeakerID `json:"speaker,omitempty"`
-	SpeakerName     string          `json:"speaker_name,omitempty"`
-	HasAudio        bool            `json:"has_audio"`
-	VideoFrameCount int             `json:"video_frame_count"`
+	Path        string          `json:"path"`
+	Speaker     media.SpeakerID `json:"speaker,omitempty"`
+	SpeakerName string          `json:"speaker_name,omitempty"`
+	// Language is that of an interpreter's file, or of an MP4 with interpreters.
+	Language        media.Language `json:"language,omitzero"`
+	HasAudio        bool           `json:"has_audio"`
+	VideoFrameCount int            `json:"video_frame_count"`
 	// SkippedFrameCount counts complete video frames that are left out because a decoder cannot use them.
 	SkippedFrameCount int `json:"skipped_frame_count"`
 
@@ -40,6 +42,7 @@ func (job *exportJob) writeMediaFile(index int, track *videoTrack, noteTime func
 		return nil, nil
 	}
 	result := &MediaFile{Path: selected.Name + matroska.GetExtension(format), Speaker: selected.Speaker, SpeakerName: selected.SpeakerName, HasAudio: audio.hasHead}
+	result.Language = selected.Language
 	writer, err := matroska.CreateFile(job.getWorkPath(result.Path), format, audio.hasHead, job.getMetadata(selected))
 	if err != nil {
 		return nil, err

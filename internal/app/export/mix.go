@@ -6,7 +6,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"os"
 	"os/exec"
 	"slices"
 	"strconv"
@@ -17,13 +16,20 @@ import (
 // MixedFileName is the MP4 with the programme's picture and all voices.
 const MixedFileName = "programme.mp4"
 
+// These arguments of ffmpeg read mixedAudioName as the second input, and copy it. With the time base of ADTS, a chapter of over
+// 76 s would overflow.
+var (
+	mixedAudioInput  = []string{"-itsoffset", fmt.Sprintf("%.6f", -float64(aacFrameSampleCount)/sampleRate), "-i", workDirectory + "/" + mixedAudioName}
+	mixedAudioOutput = []string{"-map", "1:a", "-c:a", "copy", "-time_base:a", fmt.Sprint("1:", sampleRate)}
+)
+
 // getMixArguments returns ffmpeg's arguments, with paths relative to the output directory. The picture is
 // copied if it has one size and no insets. Many MP4 players expect that, so any other is transcoded unless
 // isTranscodingDisabled. ffmpeg takes the title and the chapters from the programme.
 func getMixArguments(programme *MediaFile, voices []*MediaFile, insets []inset, isTranscodingDisabled bool) []string {
 	arguments, firstInsetIndex := []string{"-progress", "pipe:1", "-i", programme.Path}, 1
 	if len(voices) > 0 {
-		arguments = append(arguments, "-itsoffset", fmt.Sprintf("%.6f", -float64(aacFrameSampleCount)/sampleRate), "-i", workDirectory+"/"+mixedAudioName)
+		arguments = append(arguments, mixedAudioInput...)
 		firstInsetIndex++
 	}
 	for _, camera := range insets {
@@ -37,8 +43,7 @@ func getMixArguments(programme *MediaFile, voices []*MediaFile, insets []inset, 
 	}
 	arguments = append(arguments, "-metadata", "artist="+strings.Join(names, ", "))
 	if len(voices) > 0 {
-		// With the time base of ADTS, a chapter of over 76 s would overflow.
-		arguments = append(arguments, "-map", "1:a", "-c:a", "copy", "-time_base:a", fmt.Sprint("1:", sampleRate))
+		arguments = append(arguments, mixedAudioOutput...)
 	}
 	switch video := programme.video; {
 	case video.frameCount == 0:
@@ -57,12 +62,11 @@ func getMixArguments(programme *MediaFile, voices []*MediaFile, insets []inset, 
 // writeMixedFile writes MixedFileName. The sound and the final ffmpeg each count as half of MixingStage.
 func (job *exportJob) writeMixedFile(programme *MediaFile, voices []*MediaFile, insets []inset) (err error) {
 	if len(voices) > 0 {
-		err = job.writeMixedAudio(voices)
+		err = job.writeMixedAudio(voices, nil)
 	}
 	if err == nil {
 		err = job.muxMixedFile(getMixArguments(programme, voices, insets, job.options.IsTranscodingDisabled))
 	}
-	_ = os.RemoveAll(job.getWorkPath(mixDirectory)) // On a full disk, this makes room for the summary.
 	if err == nil {
 		err = checkWholeMP4(job.getWorkPath(MixedFileName))
 	}

@@ -13,6 +13,9 @@ import (
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
 	"golang.org/x/sync/errgroup"
+
+	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/recording/ranges"
 )
 
 // The MP4's sound is mixed and encoded in segments, in parallel, because one ffmpeg does both on about one core.
@@ -39,7 +42,7 @@ func getSegmentInput(index int) (start, end time.Duration) {
 }
 
 // encodeSegment returns the ADTS frames of the segment at index, of a mix that ends at endTime.
-func (job *exportJob) encodeSegment(ctx context.Context, voices []*MediaFile, index int, endTime time.Duration) ([]byte, error) {
+func (job *exportJob) encodeSegment(ctx context.Context, voices []*MediaFile, interpreted ranges.Set, index int, endTime time.Duration) ([]byte, error) {
 	start, end := getSegmentInput(index)
 	var arguments []string
 	filters := []string{fmt.Sprintf("anullsrc=r=%d:cl=stereo,atrim=end_sample=%d[silence]", sampleRate, countSamples(min(end, endTime)-start))}
@@ -47,7 +50,11 @@ func (job *exportJob) encodeSegment(ctx context.Context, voices []*MediaFile, in
 	for _, voice := range voices {
 		if index < len(voice.splitter.segments) && voice.splitter.segments[index].name != "" {
 			segment, label := voice.splitter.segments[index], fmt.Sprintf("[voice%d]", len(labels))
-			filters = append(filters, fmt.Sprintf("[%d:a]atrim=start_sample=%d%s", len(labels)-1, countSamples(segment.leadDuration), label))
+			filter := fmt.Sprintf("[%d:a]atrim=start_sample=%d", len(labels)-1, countSamples(segment.leadDuration))
+			if voice.Language == media.OriginalLanguage {
+				filter += buildAttenuationFilter(interpreted, start-segment.leadDuration, end)
+			}
+			filters = append(filters, filter+label)
 			arguments, labels = append(arguments, "-i", workDirectory+"/"+mixDirectory+"/"+segment.name), append(labels, label)
 		}
 	}
@@ -76,8 +83,8 @@ func (job *exportJob) encodeSegment(ctx context.Context, voices []*MediaFile, in
 	return frames.Marshal()
 }
 
-// writeMixedAudio writes mixedAudioName.
-func (job *exportJob) writeMixedAudio(voices []*MediaFile) error {
+// writeMixedAudio writes mixedAudioName. The speakers among voices are attenuated in the milliseconds of interpreted.
+func (job *exportJob) writeMixedAudio(voices []*MediaFile, interpreted ranges.Set) error {
 	var endTime time.Duration
 	for _, voice := range voices {
 		if voice.splitter.err != nil {
@@ -89,11 +96,11 @@ func (job *exportJob) writeMixedAudio(voices []*MediaFile) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(job.encodeSegments(file, voices, endTime), file.Close())
+	return errors.Join(job.encodeSegments(file, voices, interpreted, endTime), file.Close())
 }
 
 // encodeSegments writes the segments to output in order. Each worker keeps its segment until the previous one is written.
-func (job *exportJob) encodeSegments(output io.Writer, voices []*MediaFile, endTime time.Duration) error {
+func (job *exportJob) encodeSegments(output io.Writer, voices []*MediaFile, interpreted ranges.Set, endTime time.Duration) error {
 	encoders, ctx := errgroup.WithContext(job.ctx)
 	encoders.SetLimit(runtime.GOMAXPROCS(0))
 	segmentCount, previousWrite := int((endTime+segmentDuration-1)/segmentDuration), make(chan struct{})
@@ -102,7 +109,7 @@ func (job *exportJob) encodeSegments(output io.Writer, voices []*MediaFile, endT
 		awaitedWrite, ownWrite := previousWrite, make(chan struct{})
 		previousWrite = ownWrite
 		encoders.Go(func() error {
-			frames, err := job.encodeSegment(ctx, voices, index, endTime)
+			frames, err := job.encodeSegment(ctx, voices, interpreted, index, endTime)
 			if err != nil {
 				return err
 			}

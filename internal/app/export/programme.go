@@ -31,7 +31,7 @@ const (
 func selectVoice(files []FileSelection, duration time.Duration) (track Track, loudest []history.Source) {
 	var voices []Track
 	for _, file := range files {
-		if !file.IsThumbnail {
+		if !file.IsThumbnail && file.Language == media.OriginalLanguage {
 			voices = append(voices, slices.Clone(file.Audio))
 		}
 	}

@@ -45,6 +45,8 @@ type FileSelection struct {
 	// Speaker is 0 for the programme. SpeakerName is the name in that speaker's link.
 	Speaker     media.SpeakerID
 	SpeakerName string
+	// Language is that of an interpreter, who is no voice of the programme.
+	Language media.Language
 	// IsThumbnail marks a file that repeats the audio of the file before it.
 	IsThumbnail  bool
 	Video, Audio Track

@@ -33,10 +33,10 @@ func selectSpeakerFiles(sources []*indexedSource) (files []FileSelection) {
 	})
 	personCounts := make(map[string]int)
 	for len(remaining) > 0 {
-		person := remaining[0].person
+		person, language := remaining[0].person, remaining[0].language
 		var own []*indexedSource
 		remaining = slices.DeleteFunc(remaining, func(source *indexedSource) bool {
-			isOwn := source.person.ID == person.ID && source.person.Subject == person.Subject
+			isOwn := source.person.ID == person.ID && source.person.Subject == person.Subject && source.language == language
 			if isOwn {
 				own = append(own, source)
 			}
@@ -91,7 +91,7 @@ func selectPersonFiles(name string, sources []*indexedSource) []FileSelection {
 
 func (set *trackSet) getFiles(name string, source *indexedSource) []FileSelection {
 	main := FileSelection{
-		Name: name, Speaker: source.id.Speaker, SpeakerName: source.person.Name,
+		Name: name, Speaker: source.id.Speaker, SpeakerName: source.person.Name, Language: source.language,
 		Video: set.tracks[media.MainVideo], Audio: set.tracks[media.Audio], SkippedFrameCount: set.skippedCounts[media.MainVideo],
 	}
 	thumbnail := main

@@ -136,11 +136,17 @@ func (library *Library) exportRecording(ctx context.Context, meeting control.Mee
 	})
 }
 
-// convertExport removes all files of the export in directory but the mixed programme and its captions, and adds their manifest.
+// convertExport removes all files of the export in directory but the mixed programme, its languages and its captions, and adds their manifest.
 func convertExport(ctx context.Context, directory string, summary export.Summary) (contents manifest, digest string, err error) {
 	contents = manifest{Chapters: summary.Chapters, AutomaticLanguages: summary.AutomaticLanguages, Digests: map[string]string{}}
 	if !summary.IsComplete || len(summary.AcceptedLosses) > 0 { // The other warnings of a complete export are about its sources, such as a server that was down.
 		contents.Problems = summary.Problems
+	}
+	videoNames := []string{export.MixedFileName}
+	for _, file := range summary.Files {
+		if file.Path == export.GetLanguageFileName(file.Language) {
+			contents.Languages, videoNames = append(contents.Languages, file.Language), append(videoNames, file.Path)
+		}
 	}
 	entries, err := os.ReadDir(directory)
 	if err != nil {
@@ -148,7 +154,7 @@ func convertExport(ctx context.Context, directory string, summary export.Summary
 	}
 	for _, entry := range entries {
 		path := filepath.Join(directory, entry.Name())
-		if _, isCaption := getCaptionLanguage(entry.Name()); isCaption || entry.Name() == export.MixedFileName {
+		if _, isCaption := getCaptionLanguage(entry.Name()); isCaption || slices.Contains(videoNames, entry.Name()) {
 			contents.Digests[entry.Name()], err = hashFile(ctx, path)
 		} else {
 			err = os.RemoveAll(path)

@@ -18,6 +18,7 @@ import (
 
 	"example.com/meshrelay/internal/app/archive"
 	"example.com/meshrelay/internal/app/export"
+	"example.com/meshrelay/internal/protocol/media"
 )
 
 const (
@@ -30,6 +31,8 @@ const (
 type manifest struct {
 	Chapters           []export.Chapter `json:"chapters"`
 	AutomaticLanguages []string         `json:"automatic_languages,omitempty"`
+	// Languages each have a file with export.GetLanguageFileName.
+	Languages []media.Language `json:"languages,omitempty"`
 	// Problems are those of the export.
 	Problems []string `json:"problems"`
 	// Digests has the SHA-256 of each other file, by name.

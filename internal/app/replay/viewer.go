@@ -50,6 +50,8 @@ type Playback struct {
 	VideoPath string           `json:"video_path"`
 	Chapters  []export.Chapter `json:"chapters"`
 	Captions  []CaptionTrack   `json:"captions"`
+	// LanguagePaths has, by tag, the video with each language's interpreters.
+	LanguagePaths map[string]string `json:"language_paths"`
 }
 
 // CaptionTrack is a WebVTT file.
@@ -75,7 +77,7 @@ func (library *Library) Mount(mux *http.ServeMux) {
 
 // AuthenticateViewer returns the claims of a request that may watch the replay of its token's meeting, and that meeting.
 func (library *Library) AuthenticateViewer(request *http.Request) (claims auth.Claims, meeting control.MeetingState, err error) {
-	claims, err = httpapi.Authenticate(request, library.config.Deployment.GetTokenKeys(), auth.Attendee, auth.Speaker, auth.Producer, auth.Captioner)
+	claims, err = httpapi.Authenticate(request, library.config.Deployment.GetTokenKeys(), auth.Attendee, auth.Speaker, auth.Interpreter, auth.Producer, auth.Captioner)
 	if err == nil {
 		err = httpapi.DelayRequest(request, library.config.IsResuming)
 	}
@@ -140,6 +142,10 @@ func (library *Library) servePlayback(writer http.ResponseWriter, request *http.
 		if language, isCaption := getCaptionLanguage(name); isCaption {
 			playback.Captions = append(playback.Captions, CaptionTrack{Language: language, Path: getPath(name), IsAutomatic: slices.Contains(stored.AutomaticLanguages, language)})
 		}
+	}
+	playback.LanguagePaths = map[string]string{}
+	for _, language := range stored.Languages {
+		playback.LanguagePaths[language.String()] = getPath(export.GetLanguageFileName(language))
 	}
 	httpapi.WriteJSON(writer, playback)
 	return nil

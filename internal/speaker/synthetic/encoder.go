@@ -23,6 +23,8 @@ type EncoderConfig struct {
 	Profile Profile
 	Seed    uint64
 	Speaker media.SpeakerID
+	// IsAudioOnly omits the video of Profile, as for an interpreter.
+	IsAudioOnly bool
 	// EncodeDelay is the time from a frame's capture until it is due.
 	EncodeDelay time.Duration
 	// IsTalking reports whether an audio frame is captured at captureTime. Nil means always.
@@ -55,7 +57,7 @@ type Encoder struct {
 func NewEncoder(config EncoderConfig, start time.Duration) *Encoder {
 	encoder := &Encoder{config: config, source: NewSource(config.Profile, config.Seed)}
 	for kind := range media.Kind(media.KindCount) {
-		if encoder.source.formats[kind].keyBytes > 0 {
+		if encoder.source.formats[kind].keyBytes > 0 && (kind == media.Audio || !config.IsAudioOnly) {
 			encoder.kinds = append(encoder.kinds, kind)
 			encoder.restartStream(kind, start)
 		}

@@ -19,8 +19,10 @@ const finalDuration = 5 * time.Second
 
 // attendeeRecord is what a Summary keeps of one stay.
 type attendeeRecord struct {
-	Host         Host
-	Site         int
+	Host Host
+	Site int
+	// Language is the last one selected.
+	Language     media.Language
 	Stay         Period
 	Misbehaviors []Period
 	// FirstAudio and FirstPicture are the times of the first playout, or plan.Never.
@@ -41,6 +43,10 @@ type attendeeRecord struct {
 	FinalPacketCounts [deployment.MaxServersPerRegion]int32
 	// The evaluation counts the measured slots of StartupMain here.
 	startupMainOwed, startupPictureOnTime int64
+}
+
+func (record *attendeeRecord) getGroupKey() groupKey {
+	return groupKey{Region: record.Host.Region, Class: record.Host.Class, Language: record.Language}
 }
 
 // playoutPosition is the player's state for one speaker and kind.
@@ -64,6 +70,7 @@ type Attendee struct {
 	positions [][media.KindCount]playoutPosition
 	window    slotWindow
 	screen    screen
+	listening listening
 	ownStalls ownStalls
 	// primary and lastContact are known only from decoded packets.
 	primary     primaryHistory
@@ -193,6 +200,7 @@ func (attendee *Attendee) PlayFrame(_ clock.Instant, frame *media.PlayedFrame) {
 	if delay := now - verified.captureTime; frame.Stream.Kind == media.Audio && delay > PlayDeadline {
 		attendee.addViolation(LateAudio, now, "played %v counter %d %v after capture, expected at most %v", frame.Stream, frame.FirstCounter, delay, PlayDeadline)
 	}
+	attendee.checkLanguage(now, frame)
 	attendee.noteAiredFrame(verified, frame.Channels)
 	if !isInOrder || attendee.hasLeft {
 		return
@@ -247,7 +255,7 @@ func (attendee *Attendee) SkipChunks(_ clock.Instant, skip media.Skip) {
 func (attendee *Attendee) NoteAudioArrival(_ clock.Instant, stream media.StreamID, counter uint32) {
 	now := attendee.shard.getTime()
 	if now >= attendee.owedFrom && !attendee.hasLeft && stream.Kind == media.Audio && attendee.shard.meeting.isKnownStream(stream) {
-		attendee.shard.addArrival(now, groupKey{attendee.record.Host.Region, attendee.record.Host.Class}, stream, counter)
+		attendee.shard.addArrival(now, attendee.record.getGroupKey(), stream, counter)
 	}
 }
 

@@ -17,7 +17,7 @@
 // # Definitions
 //
 //   - Owed audio: Every chunk of every talking speaker, captured from 2 s after the attendee's start, whether or not it
-//     was admitted.
+//     was admitted. Also that of the selected interpreter, from 1 s after a change of language.
 //   - Owed video: From the first key frame after that: the active speaker's main frames, and the thumbnail frames of
 //     four other speakers. For overlap + 1 s after a turn starts, either speaker's video counts.
 //   - Not owed: Anything to a paused or misbehaving attendee, across a partition or from a killed speaker, until 2 s
@@ -59,7 +59,8 @@
 //
 //   - order: Frame or skip that does not advance its stream's (epoch, counter).
 //   - wrong_chunk: Played frame or recorded chunk that differs from what the speaker sent under that number, and frame
-//     that a speaker sends under a used number.
+//     that a speaker sends under a used number. Also an interpreter's frame that is played without being selected, or is in
+//     the exported programme.
 //   - unreported_gap: Jump in a stream's counters that no skip covers.
 //   - late_audio: Audio chunk handed over more than 540 ms after capture.
 //   - saved_chunk_lost: Chunk counted as saved without acknowledgments from two servers of its region, or missing from
@@ -131,6 +132,7 @@
 //     part of egress, and stands at the top level of report.json.
 //   - mesh_egress_share: egress_share without the udp_blocked attendees.
 //   - audio_on_time, main_on_time, thumbnail_on_time: On time over owed.
+//   - interpretation_on_time: The same for only the selected interpreter's audio, which audio_on_time includes.
 //   - picture_on_time: Owed main frames for which that frame, or the speaker's latest thumbnail frame, was on time.
 //   - main_late, main_undecodable, main_never_played: The missed main frames, by cause. A frame that the picture cannot
 //     show counts as undecodable.

@@ -85,6 +85,12 @@ func (meeting *Meeting) Evaluate(summary *Summary) *Result {
 			result.ServerFedClasses = append(result.ServerFedClasses, class.Name)
 		}
 	}
+	for _, language := range meeting.scenario.Languages {
+		if result.Languages == nil {
+			result.Languages = map[string]Figures{}
+		}
+		result.Languages[language.Language.String()] = evaluation.computeLanguageFigures(language.Language)
+	}
 	if meeting.scenario.Scale < 1 {
 		regions = []*audience{total}
 	}
@@ -163,7 +169,7 @@ func (evaluation *evaluation) settleArrivals() {
 }
 
 func (evaluation *evaluation) getSeconds(record *attendeeRecord) []counters {
-	return evaluation.summary.Groups[groupKey{record.Host.Region, record.Host.Class}].Seconds
+	return evaluation.summary.Groups[record.getGroupKey()].Seconds
 }
 
 // settleStartupMain counts an attendee's first main slots from the active speaker's first key frame on.

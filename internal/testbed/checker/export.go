@@ -133,6 +133,9 @@ func (evaluation *evaluation) checkExportedFrames(stream media.StreamID, actual 
 	for position, frame := range log.Frames {
 		captureTime := evaluation.meeting.getCaptureTime(stream.Speaker, stream.Kind, frame.Index)
 		if summary.Export.Programme.HasCounter(stream, frame.FirstCounter) {
+			if evaluation.meeting.isInterpreter(stream.Speaker) {
+				summary.Violations.addViolation(WrongChunk, captureTime, programmeLabel, "has %v counter %d, expected no interpreter", stream, frame.FirstCounter)
+			}
 			coverageTime := evaluation.getCoverageTime(stream, frame)
 			actual.addTime(stream.Kind, coverageTime)
 			if stream.Kind != media.Audio && position+1 < len(log.Frames) {
@@ -224,7 +227,7 @@ func (evaluation *evaluation) checkOmittedFrames(stream media.StreamID, expected
 				"lacks %v counter %d, which was saved and on air (marked: %t, problems: %q)",
 				stream, frame.FirstCounter, chunks[0].IsMarked, summary.Export.Problems)
 		}
-		if isOwed && isExported && frame.IsKey && stream.Kind != media.ThumbnailVideo {
+		if isOwed && isExported && frame.IsKey && stream.Kind != media.ThumbnailVideo && !meeting.isInterpreter(stream.Speaker) {
 			expected.addTime(stream.Kind, evaluation.getCoverageTime(stream, frame))
 		}
 		hasReference = isOwed || isExported
@@ -358,7 +361,9 @@ func (evaluation *evaluation) listLapses(stream media.StreamID, region int, reve
 // findContactTime returns when the program that sends stream had first been in contact with its servers for duration
 // after start, or plan.Never.
 func (evaluation *evaluation) findContactTime(stream media.StreamID, start, duration time.Duration) time.Duration {
-	stream.Kind = media.ThumbnailVideo // It is sent also in silence.
+	if stream.Kind = media.ThumbnailVideo; evaluation.meeting.isInterpreter(stream.Speaker) { // These are sent also in silence.
+		stream.Kind = media.Audio
+	}
 	log := evaluation.summary.Sent[stream]
 	if log == nil {
 		return plan.Never

@@ -29,10 +29,15 @@ type audience struct {
 }
 
 func (evaluation *evaluation) selectAudience(region, class int) *audience {
+	return evaluation.selectGroups(region, class, func(groupKey) bool { return true })
+}
+
+// selectGroups is selectAudience for only the groups that match.
+func (evaluation *evaluation) selectGroups(region, class int, isMatch func(key groupKey) bool) *audience {
 	meeting := evaluation.meeting
 	selected := &audience{evaluation: evaluation, region: region, class: class, sums: meeting.newGroup(), meshSums: meeting.newGroup()}
 	isSelected := func(key groupKey) bool {
-		return selected.coversRegion(int(key.Region)) && (class == scenario.Any || class == int(key.Class))
+		return selected.coversRegion(int(key.Region)) && (class == scenario.Any || class == int(key.Class)) && isMatch(key)
 	}
 	for key, sums := range evaluation.summary.Groups {
 		if isSelected(key) {
@@ -42,7 +47,7 @@ func (evaluation *evaluation) selectAudience(region, class int) *audience {
 		}
 	}
 	for _, record := range evaluation.summary.Attendees {
-		if isSelected(groupKey{record.Host.Region, record.Host.Class}) {
+		if isSelected(record.getGroupKey()) {
 			selected.records = append(selected.records, record)
 		}
 	}
@@ -111,6 +116,7 @@ func (audience *audience) computeFigures() Figures {
 		MaxWindowEgressShare: audience.getMaxWindowShare(),
 		MeshEgressShare:      getRatio(mesh[egressBytes], mesh[deliveredBytes]),
 		AudioOnTime:          getRatio(total[audioOnTime], total[audioOwed]),
+		InterpretationOnTime: getRatio(total[interpretationOnTime], total[interpretationOwed]),
 		CollateralAudioLoss:  getRatio(total[unstalledAudioMissed], total[unstalledAudioOwed]),
 		MainOnTime:           getRatio(total[mainOnTime], total[mainOwed]),
 		ThumbnailOnTime:      getRatio(total[thumbnailOnTime], total[thumbnailOwed]),

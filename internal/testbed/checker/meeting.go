@@ -90,7 +90,9 @@ type slot struct {
 	// accepted holds the talking speakers for audio. For video it holds the speakers whose picture
 	// counts as the active speaker's.
 	accepted speakerSet
-	second   int32
+	// interpreters holds those whose audio is owed to their listeners.
+	interpreters speakerSet
+	second       int32
 	// owedCount is the number of frames owed.
 	owedCount uint8
 }
@@ -164,7 +166,7 @@ func (meeting *Meeting) GetEndTime() time.Duration { return meeting.measured.End
 // NewEncoder returns the encoder of a speaker program that starts at start.
 func (meeting *Meeting) NewEncoder(speaker media.SpeakerID, start time.Duration) *synthetic.Encoder {
 	return synthetic.NewEncoder(synthetic.EncoderConfig{
-		Profile: meeting.profile, Seed: meeting.scenario.Seed, Speaker: speaker, EncodeDelay: meeting.scenario.EncodeDelay,
+		Profile: meeting.profile, IsAudioOnly: meeting.isInterpreter(speaker), Seed: meeting.scenario.Seed, Speaker: speaker, EncodeDelay: meeting.scenario.EncodeDelay,
 		IsTalking: func(captureTime time.Duration) bool {
 			return meeting.config.Plan.IsTalking(int(speaker)-1, captureTime)
 		},
@@ -176,17 +178,18 @@ func (meeting *Meeting) buildSlots(kind media.Kind) {
 	for region := range meeting.slots {
 		meeting.slots[region][kind] = make([]slot, slotCount)
 	}
-	everyone := ^speakerSet(0) >> (MaxSpeakerCount - len(meeting.phases))
+	everyone := ^speakerSet(0) >> (MaxSpeakerCount - len(meeting.config.Plan.GetProgrammeSpeakers()))
 	for index := range slotCount {
 		start := time.Duration(index) * meeting.intervals[kind]
 		accepted := meeting.findAcceptedSpeakers(kind, index)
 		active := speakerSet(1) << meeting.config.Plan.GetActiveSpeaker(start)
 		for region := range meeting.slots {
-			available := everyone &^ meeting.findUnavailableSpeakers(region, start)
+			unavailable := meeting.findUnavailableSpeakers(region, start)
+			available := everyone &^ unavailable
 			entry := slot{accepted: accepted, second: int32(meeting.getSecond(start))}
 			switch kind {
 			case media.Audio:
-				entry.accepted &= available
+				entry.accepted, entry.interpreters = accepted&available, accepted&^everyone&^unavailable
 				entry.owedCount = uint8(bits.OnesCount64(entry.accepted))
 			case media.MainVideo:
 				entry.owedCount = uint8(bits.OnesCount64(active & available))
@@ -198,7 +201,7 @@ func (meeting *Meeting) buildSlots(kind media.Kind) {
 				entry.accepted = everyone // The region goes on with any speaker that it can receive.
 			}
 			if start < meeting.getFirstOwedTime(kind) {
-				entry.owedCount = 0
+				entry.owedCount, entry.interpreters = 0, 0
 			}
 			meeting.slots[region][kind][index] = entry
 		}

@@ -13,7 +13,9 @@ const arrivalTimeUnit = 100 * time.Microsecond
 // listGroupsByRegion returns each region's groups, sorted by class.
 func (summary *Summary) listGroupsByRegion() map[uint8][]*group {
 	regions := map[uint8][]*group{}
-	for _, key := range slices.SortedFunc(maps.Keys(summary.Groups), func(left, right groupKey) int { return cmp.Compare(left.Class, right.Class) }) {
+	for _, key := range slices.SortedFunc(maps.Keys(summary.Groups), func(left, right groupKey) int {
+		return cmp.Or(cmp.Compare(left.Class, right.Class), cmp.Compare(left.Language, right.Language))
+	}) {
 		regions[key.Region] = append(regions[key.Region], summary.Groups[key])
 	}
 	return regions

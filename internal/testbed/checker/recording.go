@@ -223,7 +223,11 @@ func (evaluation *evaluation) countSavedChunks() [][]savedCounts {
 		for kind, frames := range sentFrames[:media.RecordedKindCount] {
 			for index, state := range frames {
 				descriptor := synthetic.Descriptor{Index: uint32(index), Speaker: media.SpeakerID(speaker + 1), Kind: media.Kind(kind), IsKey: kind == int(media.Audio)}
-				if state == notSent && (!descriptor.IsKey || meeting.config.Plan.IsTalking(speaker, meeting.getCaptureTime(descriptor.Speaker, media.Audio, descriptor.Index))) {
+				isCaptured := !meeting.isInterpreter(descriptor.Speaker)
+				if descriptor.Kind == media.Audio {
+					isCaptured = meeting.config.Plan.IsTalking(speaker, meeting.getCaptureTime(descriptor.Speaker, media.Audio, descriptor.Index))
+				}
+				if state == notSent && isCaptured {
 					addFrame(descriptor, meeting.countChunks(descriptor), 0)
 				}
 			}

@@ -68,6 +68,7 @@ type Figures struct {
 	MaxWindowEgressShare      Figure        `json:"max_window_egress_share"`
 	MeshEgressShare           Figure        `json:"mesh_egress_share"`
 	AudioOnTime               Figure        `json:"audio_on_time"`
+	InterpretationOnTime      Figure        `json:"interpretation_on_time"`
 	MainOnTime                Figure        `json:"main_on_time"`
 	ThumbnailOnTime           Figure        `json:"thumbnail_on_time"`
 	MiddleOnTime              Figure        `json:"middle_on_time"`
@@ -179,6 +180,8 @@ type Result struct {
 	Total      Figures              `json:"total"`
 	Regions    map[string]Figures   `json:"regions"`
 	Classes    map[string]Figures   `json:"classes"`
+	// Languages has the figures of each interpreter's listeners, by the language's tag.
+	Languages map[string]Figures `json:"languages,omitempty"`
 	// ExportExemptions has the number of saved on-air frames that the export lacks, by the exemption from on_air_not_exported that excuses them.
 	ExportExemptions map[string]int64 `json:"export_exemptions,omitempty"`
 	// RegionNames and ClassNames have the scenario's order.

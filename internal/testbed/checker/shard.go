@@ -68,7 +68,7 @@ func (shard *Shard) getGroup(host Host) *group {
 	sums := shard.groups[host.Region][host.Class]
 	if sums == nil {
 		sums = shard.meeting.newGroup()
-		shard.groups[host.Region][host.Class], shard.summary.Groups[groupKey{host.Region, host.Class}] = sums, sums
+		shard.groups[host.Region][host.Class], shard.summary.Groups[groupKey{Region: host.Region, Class: host.Class}] = sums, sums
 	}
 	return sums
 }

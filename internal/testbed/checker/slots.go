@@ -123,6 +123,8 @@ func (attendee *Attendee) countAudio(now time.Duration, frame *verifiedFrame, is
 	attendee.countDelivery(now, frame.byteCount)
 	if counts := attendee.window.audioCounts; isAccepted {
 		counts[int(frame.Frame.Index)&(len(counts)-1)]++
+	} else if frame.stream.Speaker == attendee.listening.interpreter {
+		attendee.listening.onTime[int(frame.Frame.Index)&(len(counts)-1)] = true
 	}
 }
 
@@ -209,7 +211,8 @@ func (attendee *Attendee) settleSlots(now time.Duration) {
 
 func (attendee *Attendee) settleAudio(index int, truth *slot, isSlotOwed bool) {
 	count := &attendee.window.audioCounts[index&(len(attendee.window.audioCounts)-1)]
-	owedCount, onTimeCount := int64(truth.owedCount), int64(min(*count, truth.owedCount))
+	owedCount, onTimeCount := attendee.settleInterpretation(index, truth, isSlotOwed)
+	owedCount, onTimeCount = owedCount+int64(truth.owedCount), onTimeCount+int64(min(*count, truth.owedCount))
 	if *count = 0; !isSlotOwed || onTimeCount == owedCount {
 		attendee.audioGap = 0
 	} else {

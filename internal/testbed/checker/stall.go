@@ -43,11 +43,7 @@ func (evaluation *evaluation) listUnservedClasses() (unserved []RegionClass) {
 // getDueCounts returns what the classes of region were owed and due in second, and how much of that was on time.
 func (evaluation *evaluation) getDueCounts(region, second int) (counts DueCounts) {
 	for class, quality := range evaluation.dueQualities[second][region] {
-		sums := evaluation.summary.Groups[groupKey{uint8(region), uint8(class)}]
-		if sums == nil {
-			continue
-		}
-		counters := &sums.Seconds[second]
+		counters := evaluation.sumClassSecond(uint8(region), uint8(class), second)
 		for level, indexes := range map[stripe.Level][2]int{
 			stripe.AudioLevel: {audioOwed, audioOnTime}, stripe.PictureLevel: {mainOwed, pictureOnTime},
 			stripe.ThumbnailLevel: {thumbnailOwed, thumbnailOnTime}, stripe.FullLevel: {mainOwed, mainOnTime},

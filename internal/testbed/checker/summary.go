@@ -15,7 +15,7 @@ import (
 )
 
 // summaryVersion changes with every change to the fields of Summary or their meaning.
-const summaryVersion = 10
+const summaryVersion = 11
 
 // The counters of one second. Frames count at their capture time and bytes when they are sent or played.
 const (
@@ -35,6 +35,9 @@ const (
 	// These count the audio whose attendee had no stall of its own between capture and deadline.
 	unstalledAudioOwed
 	unstalledAudioMissed
+	// These are the parts of audioOwed and audioOnTime that are the selected interpreter's.
+	interpretationOwed
+	interpretationOnTime
 	audioSkips
 	mainLate
 	mainUndecodable
@@ -79,6 +82,8 @@ func (sums *counters) addCounters(other *counters) {
 // groupKey selects the attendees of one access class in one region.
 type groupKey struct {
 	Region, Class uint8
+	// Language divides only what is played. Traffic counts under media.OriginalLanguage.
+	Language media.Language
 }
 
 // group holds the sums of some attendees.

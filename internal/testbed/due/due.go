@@ -47,7 +47,7 @@ type Model struct {
 func NewModel(run *plan.Plan) *Model {
 	source := run.Scenario.Media
 	audio, thumbnail := float64(source.Audio.Bitrate), float64(source.Thumbnail.Bitrate)
-	thumbnails := thumbnail * float64(min(source.ThumbnailCount, max(len(run.Speakers)-1, 0)))
+	thumbnails := thumbnail * float64(min(source.ThumbnailCount, max(len(run.GetProgrammeSpeakers())-1, 0)))
 	model := &Model{plan: run}
 	model.payloadRates = [...]float64{audio, audio + thumbnail, audio + thumbnail + thumbnails, audio + float64(source.Main.Bitrate) + thumbnails}
 	for index := range run.Events {

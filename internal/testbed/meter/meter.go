@@ -38,6 +38,7 @@ func (table *Table) AddAttendee(shard *checker.Shard, linkHost *link.Host) *chec
 	if table.plan.Attendees[host.Index-table.firstAttendeeHost].IsOfficeRelay {
 		attendee.ExcludeFromAudience()
 	}
+	attendee.SetLanguage(table.plan.Attendees[host.Index-table.firstAttendeeHost].Language)
 	table.attendees[host.Index-table.firstAttendeeHost] = attendee
 	return attendee
 }

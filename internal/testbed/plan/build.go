@@ -41,6 +41,7 @@ func New(source *scenario.Scenario) *Plan {
 		plan.Events[index].Speaker = plan.GetActiveSpeaker(plan.Events[index].Start)
 	}
 	plan.drawAttendees()
+	plan.addLanguages()
 	return plan
 }
 

@@ -40,7 +40,7 @@ type Plan struct {
 	Sites     []Site
 	// Servers is sorted by region and index.
 	Servers []deployment.ServerID
-	// Speakers is sorted by region. The speaker at index i has ID i+1.
+	// Speakers is sorted by region, and then has the interpreter of each of Scenario.Languages. The speaker at index i has ID i+1.
 	Speakers []Speaker
 	// Turns is sorted by Start. The first starts at 0.
 	Turns []Turn
@@ -147,6 +147,8 @@ type Attendee struct {
 	IsPage bool
 	// IsOfficeRelay is true for a host that is owed nothing and has a link of RelayLANRate.
 	IsOfficeRelay bool
+	// Language is the one selected at Start.
+	Language media.Language
 }
 
 // Site is one office.
@@ -164,6 +166,8 @@ type Speaker struct {
 	Region   int
 	Position Position
 	Clock    ClockError
+	// Language is that of an interpreter.
+	Language media.Language
 }
 
 // Turn is one period in which a speaker talks. The speaker is the active one until the next Start.

@@ -17,6 +17,7 @@ const (
 	attendeeStream
 	churnStream
 	eventStream
+	languageStream
 )
 
 func (plan *Plan) newRandom(stream, index int) *rand.Rand {

@@ -23,7 +23,7 @@ func (plan *Plan) GetActiveSpeaker(elapsed time.Duration) int {
 // IsTalking reports whether the speaker at index speaker talks at elapsed.
 func (plan *Plan) IsTalking(speaker int, elapsed time.Duration) bool {
 	for index := plan.GetTurnIndex(elapsed); index >= 0 && plan.Turns[index].End > elapsed; index-- {
-		if turn := &plan.Turns[index]; turn.Speaker == speaker && turn.Start <= elapsed {
+		if turn := &plan.Turns[index]; (turn.Speaker == speaker || plan.Speakers[speaker].IsInterpreter()) && turn.Start <= elapsed {
 			return true
 		}
 	}

@@ -103,6 +103,9 @@ func (credentials *Credentials) IssueToken(host int) (string, error) {
 	case link.Speaker:
 		speaker := credentials.plan.Speakers[index]
 		claims.Role, claims.Region, claims.Speaker = auth.Speaker, credentials.Deployment.Regions[speaker.Region].Name, speaker.ID
+		if claims.Language = speaker.Language; speaker.IsInterpreter() {
+			claims.Role = auth.Interpreter
+		}
 	default:
 		return "", fmt.Errorf("issue token: host %d is a server, expected an attendee or a speaker", host)
 	}

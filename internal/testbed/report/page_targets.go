@@ -17,6 +17,7 @@ var pageTargets = map[string]func(list *targetList){
 	"all-browsers":             (*targetList).addAllBrowsersTargets,
 	"all-browsers-relays":      (*targetList).addAllBrowsersTargets,
 	"all-browsers-no-mdns":     (*targetList).addAllBrowsersTargets,
+	"interpreters":             (*targetList).addInterpreterTargets,
 	"half-browsers":            func(list *targetList) { list.addQuality(0.075, 0.9995, 0.998) },
 	"peak-faults-browsers":     (*targetList).addServerFaultTargets,
 	"rolling-restart-browsers": (*targetList).addServerFaultTargets,
@@ -107,6 +108,12 @@ func (list *targetList) addAllBrowsersTargets() {
 	list.addMinimum(list.total, "good_session_share", 0.99)
 	list.addStartup(1500, 3500)
 	list.addPageBytes(1_500_000)
+}
+
+func (list *targetList) addInterpreterTargets() {
+	list.extraEgress += 0.01
+	list.addAllBrowsersTargets()
+	list.addShare(list.report.selectLanguages(), 0.999, audioKey, interpretationKey)
 }
 
 func (list *targetList) addServerFaultTargets() {

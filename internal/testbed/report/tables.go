@@ -55,7 +55,7 @@ func formatFigure(key string, figure checker.Figure) string {
 	switch value := float64(figure); {
 	case figure.IsMissing():
 		return "-"
-	case key == "audio_on_time" || key == "saved_share" || key == collateralKey:
+	case key == "audio_on_time" || key == interpretationKey || key == "saved_share" || key == collateralKey:
 		return fmt.Sprintf("%.3f%%", 100*value)
 	case isShare(key):
 		return fmt.Sprintf("%.2f%%", 100*value)
@@ -93,7 +93,7 @@ func (report *Report) buildTables() []table {
 	scopes := slices.Concat([]scope{{"total", report.Total}}, selectScopes("", report.RegionNames, report.Regions), selectScopes("class ", report.ClassNames, report.Classes))
 	tables := []table{
 		buildFigureTable("Egress and quality", scopes, qualityColumns), buildFigureTable("Delays in ms (p99), and cost", scopes, delayColumns),
-		buildCauseTable(scopes), report.buildProcessTable(), report.buildEventTable(), report.buildTargetTable(), report.buildViolationTable(),
+		buildFigureTable("Languages", report.selectLanguages(), languageColumns), buildCauseTable(scopes), report.buildProcessTable(), report.buildEventTable(), report.buildTargetTable(), report.buildViolationTable(),
 	}
 	return slices.DeleteFunc(tables, func(candidate table) bool { return len(candidate.Rows) < 2 })
 }

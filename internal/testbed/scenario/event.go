@@ -1,6 +1,10 @@
 package scenario
 
-import "time"
+import (
+	"time"
+
+	"example.com/meshrelay/internal/protocol/media"
+)
 
 // Action is the type of an event, as written in the file.
 type Action string
@@ -12,6 +16,7 @@ const (
 	ActionPause           Action = "pause"
 	ActionDegrade         Action = "degrade"
 	ActionChangeAddress   Action = "change_address"
+	ActionChangeLanguage  Action = "change_language"
 	ActionMisbehave       Action = "misbehave"
 	ActionSwitchSpeaker   Action = "switch_speaker"
 	ActionRestartSpeaker  Action = "restart_speaker"
@@ -96,6 +101,7 @@ type Event struct {
 	Interval time.Duration
 	IsSilent bool
 	Mode     Misbehavior
+	Language media.Language
 	Server   ServerSelection
 	Disk     DiskState
 	// IsFromServersOnly limits an isolation to the other servers. Attendees and speakers still reach the server.

@@ -14,6 +14,7 @@ var actionKeys = map[Action][]string{
 	ActionPause:           {"select", "for"},
 	ActionDegrade:         append([]string{"select", "for"}, accessKeys...),
 	ActionChangeAddress:   {"select"},
+	ActionChangeLanguage:  {"select", "language"},
 	ActionMisbehave:       {"select", "for", "mode"},
 	ActionSwitchSpeaker:   {"count", "interval"},
 	ActionRestartSpeaker:  {"for"},
@@ -60,6 +61,8 @@ func (reader *reader) readEvent(action Action, fields mapping) Event {
 		if event.Access = readAccessOverride(fields); event.Access == (AccessOverride{}) {
 			fields.reportError("%s changes nothing, expected at least one of %v", fields.path, accessKeys)
 		}
+	case ActionChangeLanguage:
+		event.Language = reader.readEventLanguage(fields.getField("language"))
 	case ActionMisbehave:
 		event.Mode = readChoice(fields.getField("mode"), MisbehaviorCorrupt, MisbehaviorWithhold, MisbehaviorGreedy)
 	case ActionSwitchSpeaker:

@@ -3,6 +3,7 @@ package script
 import (
 	"time"
 
+	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/testbed/link"
 	"example.com/meshrelay/internal/testbed/scenario"
 )
@@ -38,6 +39,8 @@ const (
 	SetBackbone
 	// SetPartitioned drops all packets in both directions between Regions if IsOn.
 	SetPartitioned
+	// SetLanguage makes an attendee select Language.
+	SetLanguage
 )
 
 // NoHost is the Host of SetBackbone and SetPartitioned.
@@ -57,6 +60,7 @@ type Action struct {
 	IsOn, IsSilent   bool
 	IsCutFromServers bool
 	Mode             scenario.Misbehavior
+	Language         media.Language
 	Disk             scenario.DiskState
 	Access           link.Access
 	Backbone         link.Backbone

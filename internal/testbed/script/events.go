@@ -44,7 +44,8 @@ func hasServer(event *plan.Event) bool {
 
 // needsProgram reports whether an action affects only a running program, and ends with it.
 func needsProgram(action scenario.Action) bool {
-	return action == scenario.ActionPause || action == scenario.ActionPauseServer || action == scenario.ActionMisbehave || action == scenario.ActionChangeAddress
+	return action == scenario.ActionPause || action == scenario.ActionPauseServer || action == scenario.ActionMisbehave || action == scenario.ActionChangeAddress ||
+		action == scenario.ActionChangeLanguage
 }
 
 // listServers returns the hosts among which event selects its server.
@@ -142,6 +143,10 @@ func (script *Script) startEffect(host, index int) {
 	case needsProgram(event.Action) && !state.isRunning:
 	case event.Action == scenario.ActionChangeAddress:
 		script.emitAction(Action{Kind: ChangeAddress, Host: host, Event: index})
+	case event.Action == scenario.ActionChangeLanguage:
+		if script.findEffect(host, scenario.ActionPause) == nil { // Nobody operates a frozen page.
+			script.emitAction(Action{Kind: SetLanguage, Host: host, Event: index, Language: event.Language})
+		}
 	default:
 		wasInEffect := script.findEffect(host, event.Action) != nil
 		state.events = append(state.events, index)

@@ -66,6 +66,8 @@ func (target *Node) applyAction(action script.Action) {
 		target.SetPaused(action.IsOn)
 	case script.ChangeAddress:
 		target.host.ChangeAddress()
+	case script.SetLanguage:
+		target.SetLanguage(action.Language)
 	case script.SetMisbehavior:
 		target.SetMisbehavior(action.Mode)
 	case script.SetIsolated:

@@ -33,7 +33,7 @@ func (pageNetwork) GetLocalAddress() (address netip.AddrPort, prefixBits int) {
 // with pages, that is a Stack around the attendee.
 func StartAttendee(now clock.Instant, env node.Environment, config attendee.Config, host Host) (*attendee.Attendee, node.Machine) {
 	source, planned := host.Plan.Scenario, &host.Plan.Attendees[host.AttendeeIndex]
-	if planned.IsOfficeRelay {
+	if config.Language = planned.Language; planned.IsOfficeRelay {
 		config.LANRate = plan.RelayLANRate
 	} else if source.AccessClasses[planned.Class].IsReceiveOnly {
 		config.UploadLimit = -1

@@ -105,6 +105,8 @@ func (local *localHost) applyClientAction(action script.Action) {
 		running.setPaused(action.IsOn)
 	case script.ChangeAddress:
 		running.host.ChangeAddress()
+	case script.SetLanguage:
+		running.setLanguage(action.Language)
 	case script.SetMisbehavior:
 		local.observer.SetMisbehaving(action.Mode != "")
 		running.rewriter.SetMode(action.Mode)

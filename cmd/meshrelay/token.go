@@ -15,6 +15,7 @@ import (
 	"example.com/meshrelay/internal/base/csvtable"
 	"example.com/meshrelay/internal/driver/durable"
 	"example.com/meshrelay/internal/protocol/auth"
+	"example.com/meshrelay/internal/protocol/media"
 )
 
 // defaultOperatorValidity is short, since an operator's link can export and delete the recordings of all meetings.
@@ -25,13 +26,14 @@ type tokenCommand struct {
 	Subject   string         `xor:"people" required:"" placeholder:"EMAIL" help:"Print one link, for this email address or other unique ID."`
 	CSV       string         `name:"csv" xor:"people,name" required:"" type:"existingfile" placeholder:"FILE" help:"Write a CSV with one link per person in FILE: a list of addresses, or the columns email and optionally name, role and region."`
 	Name      string         `xor:"name" help:"Name to display for --subject."`
-	Role      string         `default:"attendee" help:"attendee, speaker, producer, moderator, captioner, operator or relay. With --csv, the role of rows that have none."`
+	Role      string         `default:"attendee" help:"attendee, speaker, interpreter, producer, moderator, captioner, operator or relay. With --csv, the role of rows that have none."`
+	Language  media.Language `placeholder:"TAG" help:"Language into which an interpreter speaks, such as es or pt-BR."`
 	Region    string         `help:"Region to join instead of the nearest. With --csv, the region of rows that have none."`
 	ValidFor  *time.Duration `placeholder:"DURATION" help:"Time until the links expire. By default they are valid until the meeting ends, an operator's for 12 hours, and a relay's until revoked."`
 	Meeting   string         `help:"Name of the meeting. The default is the installation's first, which deployment.yaml names."`
 	Out       string         `type:"path" placeholder:"FILE" help:"Write to this new file, readable only by you, instead of standard output."`
 
-	AllowRoles      []auth.Role       `group:"With --csv" placeholder:"ROLE" help:"Let the role column issue producer, moderator, captioner, operator or relay links."`
+	AllowRoles      []auth.Role       `group:"With --csv" placeholder:"ROLE" help:"Let the role column issue interpreter, producer, moderator, captioner, operator or relay links."`
 	Column          map[string]string `group:"With --csv" mapsep:"none" placeholder:"FIELD=HEADING" help:"Read email, name, first-name, last-name, role or region from this column."`
 	IgnoreColumn    []string          `group:"With --csv" sep:"none" placeholder:"HEADING" help:"Do not read this column."`
 	MapRegion       map[string]string `group:"With --csv" mapsep:"none" placeholder:"VALUE=REGION" help:"Read this value of the region column as a region of the deployment."`
@@ -47,6 +49,9 @@ func (command *tokenCommand) Run() error {
 	people, err := command.loadPeople(issuer)
 	if err != nil {
 		return err
+	}
+	if command.Language != media.OriginalLanguage && !slices.ContainsFunc(people, func(person auth.Claims) bool { return person.Role == auth.Interpreter }) {
+		return fmt.Errorf("--language is %v and nobody is an interpreter, expected --role interpreter; attendees choose their language on the page", command.Language)
 	}
 	invitations, err := issuer.IssueLinks(people)
 	if err != nil {
@@ -108,11 +113,11 @@ func (command *tokenCommand) newIssuer() (issuer *roster.Issuer, err error) {
 
 func (command *tokenCommand) loadPeople(issuer *roster.Issuer) ([]auth.Claims, error) {
 	if command.CSV == "" {
-		claims, err := issuer.ParsePerson(roster.Person{Subject: command.Subject, Name: command.Name, Role: command.Role, Region: command.Region})
+		claims, err := issuer.ParsePerson(roster.Person{Subject: command.Subject, Name: command.Name, Role: command.Role, Region: command.Region, Language: command.Language})
 		return []auth.Claims{claims}, err
 	}
 	list, err := issuer.LoadPeople(command.CSV, roster.ListOptions{
-		Role: command.Role, Region: command.Region, AllowedRoles: command.AllowRoles, Columns: command.Column,
+		Role: command.Role, Region: command.Region, Language: command.Language, AllowedRoles: command.AllowRoles, Columns: command.Column,
 		IgnoredColumns: command.IgnoreColumn, Regions: command.MapRegion, SkipsInvalidRows: command.SkipInvalidRows,
 	})
 	for _, note := range list.Notes {

@@ -88,6 +88,7 @@ func (console *Console) submitCommand(writer http.ResponseWriter, request *http.
 		return err
 	}
 	action := body.Normalize()
+	action.IsHandover = false // Only an interpreter's takeover has it.
 	if err := console.checkCommand(claims, action); err != nil {
 		return err
 	}

@@ -212,8 +212,8 @@ func (console *Console) takeSample(second, tick int64) {
 	console.latest.Store(&localState{attendees: slices.Concat(sample.Attendees, guests, sample.Pages), status: serverStatus{
 		CapWaitingCount: capWaitingCount, Problems: console.Server.GetProblems(), UnreadyReason: status.UnreadyReason,
 		Period: console.period, IsReady: status.IsReady, IsDraining: status.IsDraining, Windows: console.recorder.GetWindows(),
-		GuestWindows: console.getGuestWindows(),
-		Recording:    recordingStatus{Health: status.Recording.Health.String(), IsStale: status.Recording.IsStale, StoredBytes: status.Recording.StoredBytes, DiskError: status.Recording.DiskError},
+		GuestWindows: console.getGuestWindows(), ListenerCounts: sumListeners(slices.Concat(sample.Cells, guestCells)),
+		Recording: recordingStatus{Health: status.Recording.Health.String(), IsStale: status.Recording.IsStale, StoredBytes: status.Recording.StoredBytes, DiskError: status.Recording.DiskError},
 	}})
 }
 

@@ -63,6 +63,8 @@ type LiveState struct {
 	CapShare float64       `json:"cap_share"`
 	Total    ScopeState    `json:"total"`
 	Regions  []RegionState `json:"regions"`
+	// ListenerCounts counts devices, by the language's tag.
+	ListenerCounts cell.ListenerCounts `json:"listener_counts,omitempty"`
 }
 
 func countPeople(people statistics.People) (total int, bySharing [cell.SharingCount]int) {
@@ -122,6 +124,7 @@ func (console *Console) buildLiveState() LiveState {
 	descriptions, statuses := make([]ServerState, len(console.peers)), make([]serverStatus, len(console.peers))
 	for index, server := range console.peers {
 		descriptions[index], statuses[index] = console.describeServer(server)
+		state.ListenerCounts.Add(statuses[index].ListenerCounts)
 	}
 	for _, region := range console.Deployment.Regions {
 		entry := RegionState{Sites: []ScopeState{}}

@@ -64,6 +64,7 @@ func (console *Console) Mount(mux *http.ServeMux) {
 	console.mountMeetingRoutes(mux)
 	console.mountReplayRoutes(mux)
 	console.mountLossRoute(mux)
+	console.mountInterpreterRoutes(mux)
 	mux.Handle("POST /api/rehearsal/join", httpapi.HandlerFunc(console.admitAgent))
 	statusProcedure.mountHandler(console, mux)
 	headersProcedure.mountHandler(console, mux)

@@ -7,6 +7,7 @@ import (
 
 	"example.com/meshrelay/internal/app/console/statistics"
 	"example.com/meshrelay/internal/app/monitor"
+	"example.com/meshrelay/internal/server/cell"
 )
 
 // serverStatus is what one server tells the others about its last seconds.
@@ -22,7 +23,9 @@ type serverStatus struct {
 	Windows         statistics.Windows `json:"windows"`
 	// GuestWindows has, by the name of their region, the attendees who use the server's as their fallback region. Windows omits them.
 	GuestWindows map[string]statistics.Windows `json:"guest_windows,omitempty"`
-	Problems     []monitor.Problem             `json:"problems"`
+	// ListenerCounts includes those attendees.
+	ListenerCounts cell.ListenerCounts `json:"listener_counts,omitempty"`
+	Problems       []monitor.Problem   `json:"problems"`
 }
 
 type recordingStatus struct {

@@ -17,6 +17,7 @@ import (
 	"example.com/meshrelay/internal/app/httpapi"
 	"example.com/meshrelay/internal/app/web"
 	"example.com/meshrelay/internal/attendee"
+	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/base/node"
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/media"
@@ -333,6 +334,7 @@ func (agent *AttendeeAgent) GetState() web.AttendeeState {
 	if state.Token = current.Participant.Token; status.State == attendee.Refused { // One server's refusal is not final.
 		state.Refusal = status.Refusal
 	}
+	state.Language = status.Language
 	state.PeerBytes, state.ServerBytes = uint64(status.BytesFromPeers), uint64(status.BytesFromServers)
 	if status.State == attendee.Connecting {
 		state.Interruption = "no server of region " + current.Participant.getRegionName() + " has answered yet"
@@ -356,5 +358,12 @@ func (agent *AttendeeAgent) SetUploadLimit(limit config.UploadLimit) {
 	agent.mutex.Unlock()
 	if current != nil {
 		current.SetUploadLimit(limit)
+	}
+}
+
+// SetLanguage implements web.AttendeeAgent.
+func (agent *AttendeeAgent) SetLanguage(language media.Language) {
+	if current := agent.GetAttendee(); current != nil {
+		current.host.Call(func(now clock.Instant) { current.machine.SetLanguage(now, language) })
 	}
 }

@@ -66,7 +66,7 @@ type Speaker struct {
 
 // StartSpeaker opens the spool and starts to connect. The caller calls Stop.
 func StartSpeaker(participant *Participant, options SpeakerOptions, logger *slog.Logger) (*Speaker, error) {
-	if role := participant.Claims.Role; role != auth.Speaker {
+	if role := participant.Claims.Role; !role.CanPublish() {
 		return nil, fmt.Errorf("token's role is %v, expected %v", role, auth.Speaker)
 	}
 	spoolDirectory, err := getSpoolDirectory(participant, options.DataDirectory)

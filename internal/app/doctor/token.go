@@ -80,7 +80,7 @@ func requestTokenAnswer(ctx context.Context, client *http.Client, endpointURL, t
 		return tokenAnswer{}
 	case meeting.Refusal != "":
 		return tokenAnswer{Failed, meeting.Refusal}
-	case meeting.HasEnded && !meeting.HasReplay && (role == auth.Attendee || role == auth.Speaker):
+	case meeting.HasEnded && !meeting.HasReplay && (role == auth.Attendee || role.CanPublish()):
 		return tokenAnswer{Failed, "the meeting has ended"}
 	default:
 		return tokenAnswer{severity: Passed}

@@ -22,7 +22,9 @@ type AgentPlayer struct {
 // PlayFrame implements media.Player.
 func (player *AgentPlayer) PlayFrame(now clock.Instant, frame *media.PlayedFrame) {
 	player.pages.SendFrame(frame, native.ReadClock)
-	player.Fanout.PlayFrame(now, frame)
+	if frame.Header.Language == media.OriginalLanguage { // A WHEP player cannot lower the original.
+		player.Fanout.PlayFrame(now, frame)
+	}
 }
 
 // GetAudioLead implements playout.BufferingPlayer. A WHEP viewer plays audio on arrival, so it permits no lead.

@@ -14,6 +14,7 @@ import (
 	"example.com/meshrelay/internal/app/httpapi"
 	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/protocol/control"
+	"example.com/meshrelay/internal/protocol/media"
 )
 
 // viewerRoles may watch the meeting.
@@ -31,6 +32,7 @@ type AttendeeState struct {
 	Interruption           string
 	PeerBytes, ServerBytes uint64
 	UploadLimit            config.UploadLimit
+	Language               media.Language
 }
 
 // AttendeeAgent is the program behind the attendee page. Its methods are safe for concurrent use.
@@ -48,11 +50,14 @@ type AttendeeAgent interface {
 	HoldMeeting() (release func())
 	GetState() AttendeeState
 	SetUploadLimit(limit config.UploadLimit)
+	// SetLanguage selects the interpreter for the current meeting.
+	SetLanguage(language media.Language)
 }
 
 type agentEvent struct {
 	Interruption string             `json:"interruption"`
 	UploadLimit  config.UploadLimit `json:"upload_limit"`
+	Language     media.Language     `json:"language"`
 	// PeerShare is the share of the recently received bytes that came from other attendees.
 	PeerShare float64 `json:"peer_share"`
 }
@@ -81,6 +86,7 @@ func NewAttendeeSite(agent AttendeeAgent, webRTC *gateway.Gateway, player *Agent
 	mux.Handle("GET /speak", ServePage("attendee.html", nil))
 	mux.Handle("POST /api/speak", httpapi.HandlerFunc(site.serveSpeak))
 	mux.Handle("POST /api/sharing", httpapi.HandlerFunc(site.serveSharing))
+	mux.Handle("POST /api/language", httpapi.HandlerFunc(site.serveLanguage))
 	mux.Handle("GET /api/traffic", httpapi.HandlerFunc(site.serveTraffic))
 	mux.Handle("GET /api/events", httpapi.HandlerFunc(site.serveEvents))
 	mux.Handle("GET /api/frames", httpapi.HandlerFunc(site.serveFrames))
@@ -237,6 +243,21 @@ func (site *attendeeSite) serveSharing(writer http.ResponseWriter, request *http
 	return nil
 }
 
+func (site *attendeeSite) serveLanguage(writer http.ResponseWriter, request *http.Request) error {
+	if err := site.authorizeJoined(request); err != nil {
+		return err
+	}
+	var body struct {
+		Language media.Language `json:"language"`
+	}
+	if err := httpapi.ReadJSON(writer, request, &body); err != nil {
+		return err
+	}
+	site.agent.SetLanguage(body.Language)
+	httpapi.WriteJSON(writer, body)
+	return nil
+}
+
 func (site *attendeeSite) serveTraffic(writer http.ResponseWriter, request *http.Request) error {
 	if err := site.authorizeJoined(request); err != nil {
 		return err
@@ -256,7 +277,7 @@ func (site *attendeeSite) serveEvents(writer http.ResponseWriter, request *http.
 	return httpapi.StreamSignaledState(writer, request, agentStateInterval, text.getSignal, func() (any, error) {
 		state, err := site.getJoinedState(request)
 		peerShare := meter.updateShare(time.Now(), &state)
-		agent := &agentEvent{Interruption: state.Interruption, UploadLimit: state.UploadLimit, PeerShare: peerShare}
+		agent := &agentEvent{Interruption: state.Interruption, UploadLimit: state.UploadLimit, Language: state.Language, PeerShare: peerShare}
 		return viewerEvent{View: state.View, Text: text.getUpdates(nil), Agent: agent}, err
 	})
 }

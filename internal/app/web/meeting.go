@@ -88,7 +88,7 @@ func newMeetingResponse(current *config.Deployment, claims auth.Claims, serverTi
 			response.Regions[index].FallbackServerURLs = response.Regions[fallback].ServerURLs
 		}
 	}
-	if claims.Role == auth.Speaker {
+	if claims.Role.CanPublish() {
 		response.ClockMs = time.Now().UnixMilli()
 		response.Bitrates = map[string]int{
 			"audio": rtpinput.AudioBitsPerSecond, "main": current.Settings.Speaker.Bitrate, "thumbnail": rtpinput.ThumbnailBitsPerSecond,

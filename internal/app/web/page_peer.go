@@ -27,7 +27,7 @@ type peerResponse struct {
 }
 
 func (site *serverSite) servePeer(writer http.ResponseWriter, request *http.Request) error {
-	claims, err := site.authenticateRequest(request, auth.Attendee, auth.Producer, auth.Captioner, auth.Speaker)
+	claims, err := site.authenticateRequest(request, auth.Attendee, auth.Producer, auth.Captioner, auth.Speaker, auth.Interpreter)
 	if err != nil {
 		return err
 	}
@@ -50,7 +50,7 @@ func (site *serverSite) servePeer(writer http.ResponseWriter, request *http.Requ
 			}
 		}
 	}
-	if claims.Role == auth.Speaker || request.URL.Query().Has("monitor") {
+	if claims.Role.CanPublish() || request.URL.Query().Has("monitor") {
 		response.ModuleURL, response.SpoolName = bundle.GetSpeakerModulePath(), site.Deployment.GetSpoolName(claims.Speaker)
 	}
 	httpapi.WriteJSON(writer, response)

@@ -80,6 +80,7 @@ func MountServerSite(mux *http.ServeMux, siteConfig ServerSiteConfig) {
 	mountResendWorker(mux)
 	mountLinkWorker(mux, site.Deployment.GetServerURLs())
 	mux.Handle("GET /{$}", ServePage("attendee.html", site.Deployment.GetServerURLs()))
+	mux.Handle("GET /interpreter", ServePage("interpreter.html", site.Deployment.GetServerURLs()))
 	mux.Handle("GET /speaker", ServePage("speaker.html", site.Deployment.GetServerURLs()))
 	mux.Handle("GET "+config.RehearsalPagePath, ServePage("rehearsal.html", site.Deployment.GetServerURLs()))
 	mux.Handle("OPTIONS /api/meeting", httpapi.NoContentHandler)
@@ -115,7 +116,7 @@ func (site *serverSite) authenticateRequest(request *http.Request, roles ...auth
 }
 
 func (site *serverSite) serveMeeting(writer http.ResponseWriter, request *http.Request) error {
-	claims, err := site.authenticateRequest(request, auth.Attendee, auth.Speaker, auth.Producer, auth.Captioner, auth.Moderator, auth.Operator, auth.Relay)
+	claims, err := site.authenticateRequest(request, auth.Attendee, auth.Speaker, auth.Interpreter, auth.Producer, auth.Captioner, auth.Moderator, auth.Operator, auth.Relay)
 	if err != nil {
 		return err
 	}

@@ -115,8 +115,10 @@ func (test *fixture) Join(_ context.Context, token, _ string) error {
 	return nil
 }
 
-func (test *fixture) HoldMeeting() func()                     { return func() {} }
-func (test *fixture) GetState() web.AttendeeState             { return test.state }
+func (test *fixture) HoldMeeting() func()                 { return func() {} }
+func (test *fixture) GetState() web.AttendeeState         { return test.state }
+func (test *fixture) SetLanguage(language media.Language) { test.state.Language = language }
+
 func (test *fixture) SetUploadLimit(limit config.UploadLimit) { test.state.UploadLimit = limit }
 
 // issueToken signs the claims of a valid token of role, after change.

@@ -124,7 +124,7 @@ func (site *SpeakerSite) authenticateRequest(request *http.Request) (auth.Claims
 	if site.config.GetTokenKeys != nil {
 		current.TokenKeys = site.config.GetTokenKeys()
 	}
-	claims, err := authenticateForMeeting(request, &current, site.config.GetServerTime(request.Context()), auth.Speaker)
+	claims, err := authenticateForMeeting(request, &current, site.config.GetServerTime(request.Context()), auth.Speaker, auth.Interpreter)
 	if err == nil && claims.Speaker != site.config.Speaker {
 		err = httpapi.NewProblem(http.StatusForbidden, "the token is for speaker %d, expected speaker %d, with whose link this program was started", claims.Speaker, site.config.Speaker)
 	}

@@ -164,6 +164,8 @@ type Action struct {
 	StartTime int64 `json:"start_time,omitempty"`
 	// IsBlock marks a RevokeSubject whose issuer found nobody connected with that subject. It changes only the description.
 	IsBlock bool `json:"is_block,omitempty"`
+	// IsHandover marks a MuteSpeaker or UnmuteSpeaker of an interpreter who takes over. Such a mute lets its target take over again.
+	IsHandover bool `json:"is_handover,omitempty"`
 	// IsReturn marks a RevokeSubject that returns a guest to the audience. The guest's program may still send what it captured before.
 	IsReturn bool `json:"-"`
 }
@@ -183,6 +185,8 @@ func (action Action) Normalize() Action {
 	switch action.Kind {
 	case NameSpeaker:
 		normal.Epoch, normal.Language = action.Epoch, action.Language
+	case MuteSpeaker, UnmuteSpeaker:
+		normal.IsHandover = action.IsHandover
 	case ScheduleMeeting:
 		normal.StartTime = action.StartTime
 	case RevokeSubject, RevokeOperator:

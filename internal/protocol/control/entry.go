@@ -22,8 +22,8 @@ const (
 	maxEntryBytes = 1100
 	// blockFlag and returnFlag encode Action.IsBlock and Action.IsReturn in the byte of the start mode.
 	blockFlag, returnFlag byte = 0x40, 0x20
-	// languageFlag, in the same byte, announces Action.Language after the parents.
-	languageFlag byte = 0x10
+	// In the same byte, languageFlag announces Action.Language after the parents, and handoverFlag is Action.IsHandover.
+	languageFlag, handoverFlag byte = 0x10, 0x08
 )
 
 // EntryID is the start of the SHA-256 hash of an entry's encoding. A removal is hashed as it is after an erasure.
@@ -139,6 +139,9 @@ func appendEntry(buffer []byte, entry *Entry) []byte {
 	if entry.Language != media.OriginalLanguage {
 		marker |= languageFlag
 	}
+	if entry.IsHandover {
+		marker |= handoverFlag
+	}
 	if len(entry.ClockBounds) > 0 {
 		buffer = appendClockBounds(append(buffer, marker|clockBoundsFlag), entry.ClockBounds)
 	} else {
@@ -169,6 +172,9 @@ func readEntry(reader *binenc.Reader) (*Entry, error) {
 	hasLanguage := marker&languageFlag != 0 && entry.Kind == NameSpeaker && marker != version1Marker|languageFlag
 	if hasLanguage {
 		marker &^= languageFlag
+	}
+	if marker&handoverFlag != 0 && marker != version1Marker|handoverFlag {
+		marker, entry.IsHandover = marker&^handoverFlag, true
 	}
 	if marker&returnFlag != 0 && marker != version1Marker|returnFlag {
 		marker, entry.IsReturn = marker&^returnFlag, true

@@ -83,6 +83,9 @@ func (action Action) Overrides(other Action) bool {
 	case MoveBackstage: // An unmute is no decision about the stage, so it must not keep the speaker on air.
 		return other.Kind == MoveOnStage && other.Subject == action.Subject
 	case MuteSpeaker, UnmuteSpeaker, MoveOnStage:
+		if other.IsHandover && !action.IsHandover {
+			return false // A producer's command must not fail because an interpreter has just taken over.
+		}
 		return other.Kind.IsSpeakerCommand() && other.Kind != PinSpeaker && other.Subject == action.Subject && other.Kind.IsOnAir() != action.Kind.IsOnAir()
 	case PinSpeaker, UnpinSpeaker:
 		return (other.Kind == PinSpeaker || other.Kind == UnpinSpeaker) && other.Subject != action.Subject

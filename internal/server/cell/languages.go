@@ -15,6 +15,33 @@ type clientLanguages struct {
 	demanded, played media.LanguageSet
 }
 
+// ListenerCounts has the number of present attendees that play each interpreted language. The zero value is empty.
+type ListenerCounts map[media.Language]int
+
+// Add adds other to counts.
+func (counts *ListenerCounts) Add(other ListenerCounts) {
+	for language, count := range other {
+		counts.addListeners(language, count)
+	}
+}
+
+func (counts *ListenerCounts) addListeners(language media.Language, count int) {
+	if *counts == nil {
+		*counts = ListenerCounts{}
+	}
+	(*counts)[language] += count
+}
+
+// countClient adds a present client. Its report may name any languages, and only the first one counts.
+func (counts *ListenerCounts) countClient(languages clientLanguages) {
+	for language := range languages.played.IterateLanguages() {
+		if language.IsValid() {
+			counts.addListeners(language, 1)
+		}
+		return
+	}
+}
+
 // languageSelector attaches each client's languages to the manifests, and measures what that costs.
 type languageSelector struct {
 	buffer []byte

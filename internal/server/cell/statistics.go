@@ -116,6 +116,7 @@ type Statistics struct {
 	ClientCount, MemberCount, SubscriberCount, ViewerCount int
 	// CapWaitingCount is the members that receive nothing because of the egress cap.
 	CapWaitingCount int
+	ListenerCounts  ListenerCounts
 	// DeliveredRate is the credited payload, and AllowedRate the budget's fill rate, in bytes per second.
 	DeliveredRate, AllowedRate float64
 	// OwedToEach is the total of an attendee who has been present since the start and has played nothing.
@@ -159,6 +160,7 @@ func (cell *Cell) GetStatistics(now clock.Instant) Statistics {
 	for _, attendee := range cell.clients.list {
 		if attendee.isPresent(now) {
 			attendee.site.countDevice(cell.audience.getDevice(attendee))
+			statistics.ListenerCounts.countClient(attendee.languages)
 		}
 		if attendee.member != nil && cell.tracker.GetWaitReason(attendee.member) == wire.CapWait {
 			statistics.CapWaitingCount++

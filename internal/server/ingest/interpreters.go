@@ -25,7 +25,7 @@ func (machine *Machine) hasRoomForLanguage(language media.Language) bool {
 func (machine *Machine) handleInterpretedChunk(now clock.Instant, chunk *livechunk.Chunk) {
 	machine.layout.AddInterpretedChunk(now, chunk)
 	machine.noteLiveChunk(now, chunk, 0)
-	if machine.isReady() && chunk.Mark == media.OnAir && chunk.Header.Level < media.SilentLevel {
+	if machine.isReady() && chunk.Mark == media.OnAir { // Digital silence tells a page that the interpreter is not gone.
 		machine.builder.AddInterpretedChunk(chunk.Chunk, chunk.Header.Language, machine.region.ToRegionTime(chunk.CaptureTime))
 		machine.counters.PublishedChunkCount++
 	}

@@ -50,7 +50,7 @@ func (machine *Machine) mayHaveAbsentSpeaker(now clock.Instant, region uint8) bo
 		return source == nil || source.Region == region && !machine.layout.GetActivity(now, source.Speaker, source.Epoch).IsPresent
 	}
 	return slices.ContainsFunc(machine.speakers, func(state control.SpeakerState) bool {
-		return owed.IsAudible(machine.snapshot, state.ID) && isAbsent(machine.relay.GetSource(state.ID))
+		return state.Language == media.OriginalLanguage && owed.IsAudible(machine.snapshot, state.ID) && isAbsent(machine.relay.GetSource(state.ID))
 	})
 }
 

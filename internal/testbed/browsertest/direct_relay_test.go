@@ -207,6 +207,10 @@ func (relay *directRelay) GetState() (state web.AttendeeState) {
 	return state
 }
 
+func (relay *directRelay) SetLanguage(language media.Language) {
+	relay.update(func() { relay.attendeeState.Language = language })
+}
+
 func (relay *directRelay) SetUploadLimit(limit config.UploadLimit) {
 	relay.update(func() { relay.attendeeState.UploadLimit = limit })
 }

@@ -15,12 +15,14 @@ const (
 	keepAliveInterval = 500 * time.Millisecond
 	// AudioLead outlasts a garbage collection or a preemption of the worker.
 	AudioLead = 120 * time.Millisecond
+	// interpreterChannel marks the audio under which a page lowers the speakers'.
+	interpreterChannel media.ChannelSet = 1
 )
 
 // Frame is the input of one call of a decoder.
 type Frame struct {
 	Stream media.StreamID
-	// Channel has one member for video, and none for audio.
+	// Channel has one member for video. For audio it is empty or interpreterChannel.
 	Channel     media.ChannelSet
 	Header      media.Header
 	CaptureTime clock.Instant
@@ -65,7 +67,9 @@ func (feed *Feed) PlayFrame(_ clock.Instant, played *media.PlayedFrame) {
 	}
 	frame := Frame{Stream: played.Stream, Header: played.Header, CaptureTime: played.CaptureTime, PlayoutDelay: played.PlayoutDelay, Data: slices.Concat(played.Payloads...)}
 	if played.Stream.Kind == media.Audio {
-		frame.SkippedChunkCount = played.Skip.GetChunkCount()
+		if frame.SkippedChunkCount = played.Skip.GetChunkCount(); played.Header.Language != media.OriginalLanguage {
+			frame.Channel = interpreterChannel
+		}
 		feed.HandleFrame(frame)
 		return
 	}

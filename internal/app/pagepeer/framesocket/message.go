@@ -13,7 +13,7 @@ import (
 // frameHeader precedes a frame's data in a message, big-endian and without padding. The page and the agent come from
 // one build, so it has no version.
 type frameHeader struct {
-	// ChannelNumber is 0 for audio, and otherwise 1 plus the index of the bit in framefeed.Frame.Channel.
+	// ChannelNumber is 0 for a speaker's audio, and otherwise 1 plus the index of the bit in framefeed.Frame.Channel.
 	Kind, ChannelNumber uint8
 	IsKey, IsHidden     bool
 	Speaker             uint16

@@ -9,12 +9,15 @@ import (
 
 	"example.com/meshrelay/internal/base/csvtable"
 	"example.com/meshrelay/internal/protocol/auth"
+	"example.com/meshrelay/internal/protocol/media"
 )
 
 // ListOptions holds the flags of `meshrelay token` that say how to read a list of people.
 type ListOptions struct {
 	// Role and Region apply to rows that have none.
 	Role, Region string
+	// Language is that of all interpreters.
+	Language media.Language
 	// AllowedRoles lists the roles that rows may have, besides attendee, speaker and Role.
 	AllowedRoles []auth.Role
 	// Columns maps a field, such as "email", to its heading.
@@ -231,7 +234,7 @@ func (reader *listReader) addRow(row csvtable.Row) error {
 func (reader *listReader) readPerson(row csvtable.Row) (Person, error) {
 	cells := row.Cells
 	person := Person{
-		Subject: cells[subjectColumn], Role: reader.options.Role, Region: reader.options.Region,
+		Subject: cells[subjectColumn], Role: reader.options.Role, Region: reader.options.Region, Language: reader.options.Language,
 		Name: cmp.Or(cells[nameColumn], strings.TrimSpace(cells[firstNameColumn]+" "+cells[lastNameColumn]), cells[workerColumn]),
 	}
 	if person.Subject == "" && auth.IsAddress(cells[loginColumn]) {

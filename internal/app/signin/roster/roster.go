@@ -16,10 +16,15 @@ import (
 	"example.com/meshrelay/internal/base/csvtable"
 	"example.com/meshrelay/internal/base/suite"
 	"example.com/meshrelay/internal/protocol/auth"
+	"example.com/meshrelay/internal/protocol/media"
 )
 
 // Person is one person's details as an operator typed them. Only Subject is required.
-type Person struct{ Subject, Name, Role, Region string }
+type Person struct {
+	Subject, Name, Role, Region string
+	// Language applies only to an interpreter.
+	Language media.Language
+}
 
 // Issuer makes the links of one meeting.
 type Issuer struct {
@@ -58,7 +63,12 @@ func (issuer *Issuer) ParsePerson(person Person) (claims auth.Claims, err error)
 		return auth.Claims{}, err
 	}
 	claims.Role, err = auth.ParseRole(cmp.Or(person.Role, auth.Attendee.String()))
-	if claims.Role == auth.Speaker && claims.Subject[0] == '#' && !subjectPattern.MatchString(claims.Subject) {
+	if claims.Role == auth.Interpreter {
+		if claims.Language = person.Language; claims.Language == media.OriginalLanguage {
+			return auth.Claims{}, fmt.Errorf("role of %s is %v without a language, expected --language with a tag such as es", claims.Subject, claims.Role)
+		}
+	}
+	if claims.Role.CanPublish() && claims.Subject[0] == '#' && !subjectPattern.MatchString(claims.Subject) {
 		return auth.Claims{}, fmt.Errorf("subject is %q, which is a comment in %s; expected a number after the #", claims.Subject, SpeakersFileName)
 	}
 	if claims.Role == auth.Relay {
@@ -78,7 +88,7 @@ func (issuer *Issuer) IssueLinks(people []auth.Claims) ([]Invitation, error) {
 	invitations := make([]Invitation, len(people))
 	var speakers []*auth.Claims
 	for index, claims := range people {
-		if invitations[index].Claims = claims; claims.Role == auth.Speaker {
+		if invitations[index].Claims = claims; claims.Role.CanPublish() {
 			speakers = append(speakers, &invitations[index].Claims)
 		}
 	}

@@ -24,6 +24,8 @@ export class AgentSource extends EndpointSource {
   /** Why the page does not decode the frames itself, or empty. */
   #whepReason;
   #showUploadLimit;
+  /** @type {string | undefined} The last argument of setLanguage that the agent has been sent since it last had none. */
+  #sentLanguage;
 
   /**
    * @param {number} tileCount
@@ -53,6 +55,17 @@ export class AgentSource extends EndpointSource {
     return postJSON("/api/sharing", { upload_limit: limit });
   }
 
+  get lacksInterpreters() {
+    return this.#whepReason !== "";
+  }
+
+  /** @param {string} language */
+  setLanguage(language) {
+    if (language === this.#sentLanguage || !this.meeting) return;
+    this.#sentLanguage = language;
+    postJSON("/api/language", { language }).catch(() => {}); // The agent's next event shows that it lacks the language.
+  }
+
   /** @param {AbortSignal} signal */
   async watch(signal) {
     signal.addEventListener("abort", () => this.player instanceof AgentPlayer && this.player.close());
@@ -64,6 +77,8 @@ export class AgentSource extends EndpointSource {
       this.backupTime = agent.interruption ? Math.min(this.backupTime, getBackupTime()) : Infinity;
       this.backupReason = translate("agent_no_server");
       this.#showUploadLimit(agent.upload_limit);
+      // A new machine of the agent starts without a language. Another tab's choice of one stays.
+      if (this.#sentLanguage && !agent.language) this.#sentLanguage = undefined;
     };
     const attempt = async () => {
       // The link has the choice on the server's page. It counts once, so that a reload undoes no later one.

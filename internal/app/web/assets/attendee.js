@@ -197,7 +197,7 @@ async function startPage() {
   if (meeting.role === "operator") return showOperatorInstructions();
   if (meeting.role === "moderator") return location.replace(`/console#${linkParameters}`);
   // A speaker may still have a recording to deliver after the end.
-  if (meeting.role === "speaker") return location.replace(`/speaker#${linkParameters}`);
+  if (meeting.role === "speaker" || meeting.role === "interpreter") return location.replace(`/${meeting.role}#${linkParameters}`);
   // A producer needs this page's link to the console, which links to the replay.
   if (meeting.has_replay && meeting.role !== "producer") return openReplay();
   if (meeting.has_ended) showEnd();

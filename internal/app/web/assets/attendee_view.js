@@ -4,6 +4,7 @@ import { captionSpeakerNames } from "./captions.js";
 import { bindButton, getElement, setPill, setText, setVisible } from "./dom.js";
 import { describeLocalNetworkDenial } from "./local_network.js";
 import { translate } from "./messages.js";
+import { SoundLanguageSelect } from "./sound_language.js";
 import { tabStorage } from "./storage.js";
 import { getSpeakerName } from "./tile.js";
 
@@ -28,6 +29,7 @@ const pendingName = "…";
  * @property {"waiting" | "live" | "ended"} phase
  * @property {string} banner
  * @property {Record<string, string> | null} speaker_names
+ * @property {string[]} [languages] Those of the interpreters on stage.
  */
 
 /**
@@ -43,6 +45,8 @@ const pendingName = "…";
  * @property {string} description How the media arrives.
  * @property {number} backupTime The value of performance.now() from which a server should stand in.
  * @property {string} backupReason
+ * @property {(language: string) => void} [setLanguage] Selects an interpreter, or none with "". It is called at every rendering.
+ * @property {boolean} [lacksInterpreters] True while a source with setLanguage plays by WebRTC.
  * @property {SourcePlayer} player A source may replace it.
  * @property {(signal: AbortSignal) => Promise<void>} watch Runs until signal aborts, and throws if the viewer is refused for good.
  */
@@ -90,6 +94,7 @@ export class AttendeeView {
   /** The last talker whom no tile showed. */
   #unseenTalker = { speakerID: 0, time: -Infinity };
   #getNetworkHint;
+  #soundLanguage = new SoundLanguageSelect(() => this.#source && this.#render(this.#source));
 
   /** @param {() => string} [getNetworkHint] Names a possible cause while no server is connected. */
   constructor(getNetworkHint = () => "") {
@@ -155,7 +160,10 @@ export class AttendeeView {
   /** @param {Source} source */
   #render(source) {
     const phase = source.meeting?.phase;
-    const hasSpeaker = this.#renderTiles(source, phase === "live");
+    const language = this.#soundLanguage.offerLanguages(source.meeting?.languages ?? []);
+    source.setLanguage?.(language);
+    const lacksLanguage = language !== "" && (!source.setLanguage || Boolean(source.lacksInterpreters));
+    const hasSpeaker = this.#renderTiles(source, phase === "live", lacksLanguage ? translate("sound_unavailable") : "");
     setText("banner", source.meeting?.banner ?? "");
     setText("source", [source.description, describeLocalNetworkDenial()].filter(Boolean).join(" · "));
     setVisible("footer", true);
@@ -188,8 +196,9 @@ export class AttendeeView {
    * Returns whether the stage shows a speaker.
    * @param {Source} source
    * @param {boolean} isLive
+   * @param {string} languageNotice
    */
-  #renderTiles(source, isLive) {
+  #renderTiles(source, isLive, languageNotice) {
     const now = performance.now();
     for (const [id, name] of Object.entries(source.meeting?.speaker_names ?? {})) {
       this.#stageNames.set(Number(id), { name, time: now });
@@ -226,7 +235,7 @@ export class AttendeeView {
     if (unseenIDs.size > 0) this.#unseenTalker = { speakerID: [...unseenIDs][0], time: now };
     const { speakerID: unseenID, time: unseenTime } = this.#unseenTalker;
     const unseenName = now - unseenTime < talkerTimeoutMs && unseenID !== stageID ? this.#getName(unseenID, now) : "";
-    setText("notice", [unseenName && unseenName !== pendingName && translate("speaker_talking", { name: unseenName }), quality].filter(Boolean).join(" · "));
+    setText("notice", [unseenName && unseenName !== pendingName && translate("speaker_talking", { name: unseenName }), quality, languageNotice].filter(Boolean).join(" · "));
     return stageID !== 0;
   }
 

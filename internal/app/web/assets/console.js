@@ -4,6 +4,7 @@ import { guardButtons } from "./click_guard.js";
 import { followStreams, getPageURL, showError, startPage } from "./console_api.js";
 import { ControlPanel, listAdmittedSpeakers } from "./console_control.js";
 import { bindCueForm, renderCueForm } from "./console_cues.js";
+import { LanguagesPanel } from "./console_languages.js";
 import { MeetingsPanel } from "./console_meetings.js";
 import { ModerationPanel } from "./console_moderation.js";
 import { runModeratorConsole } from "./console_moderator.js";
@@ -14,7 +15,7 @@ import { getElement, ignoreRepeatedClicks, setPill, setText, setVisible } from "
 
 ignoreRepeatedClicks((button) => button.matches("#question-pages button"));
 // The other commands that name a target ask for confirmation.
-guardButtons("#speakers button, #moderation li button, #sites button.is-small", (label) => showError(`Nothing was sent, since the button moved or changed before your click. It is now “${label}”.`));
+guardButtons("#speakers button, #languages button, #moderation li button, #sites button.is-small", (label) => showError(`Nothing was sent, since the button moved or changed before your click. It is now “${label}”.`));
 await startPage(async (session) => {
   document.title = `${session.title} – console`;
   setText("title", `${session.title} · Console`);
@@ -25,6 +26,8 @@ await startPage(async (session) => {
   const monitor = new MonitorPanel();
   const replay = new ReplayPanel(session);
   const moderation = new ModerationPanel(session);
+  const languages = new LanguagesPanel();
+  const renderLanguages = () => control.state && languages.render(listAdmittedSpeakers(control.state), control.state.phase === "live", control.canModerate() && control.state.phase !== "ended");
   bindCueForm();
   const showConnected = () => {
     content.hidden = false;
@@ -39,6 +42,7 @@ await startPage(async (session) => {
     "control/events": (/** @type {import("./console_control.js").ControlState} */ state) => {
       if (state.meeting !== session.meeting) return location.assign(getPageURL("/console"));
       control.render(state);
+      renderLanguages();
       const speakers = control.canModerate() && state.phase !== "ended" ? listAdmittedSpeakers(state) : [];
       monitor.setState(speakers.length > 0 ? state : undefined);
       renderCueForm(speakers);
@@ -51,6 +55,8 @@ await startPage(async (session) => {
     "statistics/events": (/** @type {import("./console_statistics.js").LiveState} */ state) => {
       showConnected();
       statistics.addState(state);
+      languages.listenerCounts = state.listener_counts ?? {};
+      renderLanguages();
     },
   };
   const meetings = new MeetingsPanel();

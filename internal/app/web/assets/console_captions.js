@@ -1,21 +1,11 @@
 // The console's list of the sources of automatic captions, and their problems.
 
-import { createElement, getElement, setVisible } from "./dom.js";
+import { createElement, getElement, getEnglishLanguageName, setVisible } from "./dom.js";
 import { setContent, syncChildren } from "./widgets.js";
 
 const stateNames = { active: "on", standby: "standby", overridden: "overridden by a captioner" };
-const languageNames = new Intl.DisplayNames(["en"], { type: "language" });
 
 /** @typedef {{id: string, name: string, languages: string[], states: Record<string, keyof typeof stateNames>, problems?: string[], has_failed?: boolean}} CaptionSource A `board.SourceStatus`. */
-
-/** @param {string} tag */
-function getEnglishName(tag) {
-  try {
-    return languageNames.of(tag) ?? tag;
-  } catch {
-    return tag; // Intl refuses some valid tags, such as those for private use.
-  }
-}
 
 /**
  * @param {CaptionSource[]} sources
@@ -34,7 +24,7 @@ export function renderCaptionSources(sources, speakers) {
   syncChildren(getElement("caption-sources", HTMLElement), sources, ({ id }) => id, createRow, (row, { name, languages, states, has_failed: hasFailed }) => {
     setContent(row.children[0], { text: name });
     const failure = getSuccessors(languages) ? `Stopped reporting. ${getSuccessors(languages)} took over.` : "Stopped reporting.";
-    setContent(row.children[1], { text: hasFailed ? failure : languages.map((tag) => `${getEnglishName(tag)}: ${stateNames[states[tag]]}`).join(" · ") });
+    setContent(row.children[1], { text: hasFailed ? failure : languages.map((tag) => `${getEnglishLanguageName(tag)}: ${stateNames[states[tag]]}`).join(" · ") });
   });
   const alerts = sources.flatMap(({ name, languages, problems = [], has_failed: hasFailed }) => {
     const failures = getSuccessors(languages) ? [] : ["The program has stopped reporting."];

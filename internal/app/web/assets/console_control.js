@@ -1,7 +1,7 @@
 // The console's commands: the phase, speakers, the banner, removals and the rehearsal.
 
 import { callServer, runCommand, showError } from "./console_api.js";
-import { bindButton, createElement, getElement, setPill, setText, setVisible } from "./dom.js";
+import { bindButton, createElement, getElement, getEnglishLanguageName, setPill, setText, setVisible } from "./dom.js";
 import { formatTime } from "./figures.js";
 import { renderLog, setContent, syncChildren } from "./widgets.js";
 
@@ -12,7 +12,7 @@ const notFoundText = "Not found";
 
 /**
  * @typedef {{id: string, is_in_effect: boolean, lacking_regions: string[], unapplied_servers: string[]}} Outcome
- * @typedef {{id: number, subject: string, name: string, region: number, is_on_stage: boolean, is_muted: boolean, is_present: boolean, is_talking: boolean, is_microphone_off: boolean, has_screen: boolean, has_audio: boolean, has_main_video: boolean, warnings?: string[]}} Speaker
+ * @typedef {{id: number, subject: string, name: string, region: number, is_on_stage: boolean, is_muted: boolean, is_present: boolean, is_talking: boolean, is_microphone_off: boolean, has_screen: boolean, has_audio: boolean, has_main_video: boolean, language?: string, warnings?: string[]}} Speaker
  * @typedef {{subject: string, name: string, region: string, site: string, is_speaker: boolean, devices?: Device[]}} Participant
  * @typedef {{server: string, transport: string, quality: string, suppliers: string[], cause: string}} Device
  * @typedef {object} ControlState
@@ -161,7 +161,7 @@ export class ControlPanel {
 
   #bindPhaseButtons() {
     bindButton("go-live", async () => {
-      const stageCount = this.state?.speakers?.filter((speaker) => speaker.is_on_stage && speaker.is_present).length;
+      const stageCount = this.state?.speakers?.filter((speaker) => speaker.is_on_stage && speaker.is_present && !speaker.language).length;
       const stage = stageCount ? `Attendees will see and hear the ${stageCount === 1 ? "speaker" : `${stageCount} speakers`} on stage` : "Nobody is on stage yet. Attendees will leave the waiting slate";
       const getStageIDs = () => this.state?.speakers?.filter((speaker) => speaker.is_on_stage).map((speaker) => speaker.id) ?? [];
       const confirmedIDs = getStageIDs();
@@ -256,9 +256,9 @@ export class ControlPanel {
     const name = speaker.name || `Speaker ${speaker.id}`;
     const isPinned = state.pinned_speaker === speaker.id;
     const isActive = state.active_speaker === speaker.id && state.phase === "live";
-    const details = [this.session.region_names[speaker.region], speaker.is_talking && "Talking", speaker.is_muted && "Muted", speaker.is_microphone_off && "Microphone off", speaker.has_screen && "Sharing a screen", isPinned && "Pinned", !speaker.has_main_video && (speaker.has_audio ? "No video" : "Not joined")];
+    const details = [this.session.region_names[speaker.region], speaker.is_talking && "Talking", speaker.is_muted && "Muted", speaker.is_microphone_off && "Microphone off", speaker.has_screen && "Sharing a screen", isPinned && "Pinned", !speaker.has_main_video && (speaker.has_audio ? !speaker.language && "No video" : "Not joined")];
     details.push(...(speaker.warnings ?? []).map((warning) => `⚠ ${warning}`));
-    updatePerson(person, name, speaker.is_present ? details : ["Not connected"]);
+    updatePerson(person, name, [speaker.language ? `Interprets into ${getEnglishLanguageName(speaker.language)}` : false, ...(speaker.is_present ? details : ["Not connected"])]);
     setContent(pill, speaker.is_on_stage ? { text: isActive ? "Main picture" : "On stage", tone: speaker.is_present ? "good" : "warning" } : { text: "Backstage" });
     commands.toggleAttribute("hidden", !this.canModerate() || state.phase === "ended");
     const buttons = [
@@ -269,7 +269,7 @@ export class ControlPanel {
     buttons.forEach(([text, kind], index) => {
       const onClick = () => applyAction({ kind, subject: speaker.subject, speaker: speaker.id });
       setContent(commands.children[index], { text, label: `${text}: ${name}`, onClick });
-      commands.children[index].toggleAttribute("hidden", index > 0 && !speaker.is_on_stage && kind !== "unpin_speaker");
+      commands.children[index].toggleAttribute("hidden", (index > 0 && !speaker.is_on_stage && kind !== "unpin_speaker") || (kind === "pin_speaker" && Boolean(speaker.language)));
     });
   }
 

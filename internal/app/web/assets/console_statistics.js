@@ -21,7 +21,7 @@ const maxSiteRowCount = 100;
  * @typedef {import("./figures.js").Figures & {name: string, sharing_counts: number[]}} ScopeState
  * @typedef {{name: string, state: string, error?: string, attendee_count: number, cap_waiting_count: number, problems?: {kind: string, subject: string, detail: string}[], recording: {health: string, is_stale: boolean, disk_error: string}}} ServerState
  * @typedef {ScopeState & {fallback_attendee_count: number, servers: ServerState[], sites: ScopeState[]}} RegionState
- * @typedef {{time: number, rehearsal: string, cap_share: number, total: ScopeState, regions: RegionState[]}} LiveState
+ * @typedef {{time: number, rehearsal: string, cap_share: number, total: ScopeState, regions: RegionState[], listener_counts?: Record<string, number>}} LiveState
  * @typedef {{region?: string, site?: string}} Scope
  * @typedef {import("./chart.js").Point} Point
  */

@@ -130,3 +130,12 @@ export function bindCopyButton(id, getText) {
 export function getInitials(name) {
   return name.split(/\s+/, 2).map((word) => [...word][0] ?? "").join("").toUpperCase();
 }
+
+/** @param {string} tag */
+export function getEnglishLanguageName(tag) {
+  try {
+    return new Intl.DisplayNames(["en"], { type: "language" }).of(tag) ?? tag;
+  } catch {
+    return tag; // Intl refuses some valid tags, such as those for private use.
+  }
+}

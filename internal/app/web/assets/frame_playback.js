@@ -1,6 +1,7 @@
 // A worker's part of playback in the page. It decodes the audio of the page's core or of the agent, passes the video on, and reports what was not played.
 
 import { audioConfig, checkAudioDecoder, SpeakerAudio } from "./audio_decoding.js";
+import { InterpretationMix } from "./interpretation_mix.js";
 import { MixerInput } from "./mixer_input.js";
 import { getPageTime, PlaybackClock } from "./playback_clock.js";
 import { VideoPlayback } from "./video_playback.js";
@@ -18,7 +19,7 @@ export const frameKinds = /** @type {const} */ (["audio", "main", "thumbnail", "
  * @property {(typeof frameKinds)[number]} kind
  * @property {number} speakerId
  * @property {number} channels Where to show video, as one bit. Bit 0 is the main video, bits 1 and 2 the active speaker at thumbnail and middle
- *   quality, and bit 3 + n the thumbnail at index n. Each channel's frames are decodable in order.
+ *   quality, and bit 3 + n the thumbnail at index n. Each channel's frames are decodable in order. For audio it is 1 from an interpreter.
  * @property {number} [tileIndex] Overrides the tile of channels.
  * @property {boolean} isKey
  * @property {boolean} isHidden The frame restores a still picture's decoder state: decode it, and do not show it.
@@ -60,8 +61,9 @@ export async function checkCodecs() {
 export class FramePlayback {
   #clock = new PlaybackClock();
   #mixerInput = new MixerInput();
+  #mix = new InterpretationMix();
   #video;
-  /** @type {Map<number, SpeakerAudio>} */
+  /** @type {Map<number, SpeakerAudio>} By speaker ID, which is negated for an interpreter. */
   #speakers = new Map();
   #isAwaitingGesture = false;
   #isAudioLate = false;
@@ -101,9 +103,17 @@ export class FramePlayback {
     if (frame.data.length === 0) return;
     // The playout hands over no audio this late, so the worker lacks processor time.
     this.#isAudioLate ||= this.#lastFrameTime > this.#clock.getRenderTime(frame.captureTime);
-    const speaker = this.#speakers.get(frame.speakerId) ?? new SpeakerAudio(frame.speakerId, this.#clock, (block) => this.#mixerInput.sendBlock(block));
-    this.#speakers.set(frame.speakerId, speaker);
+    const key = frame.channels ? -frame.speakerId : frame.speakerId;
+    const speaker = this.#speakers.get(key) ?? new SpeakerAudio(key, this.#clock, (block) => this.#mixBlock(block));
+    this.#speakers.set(key, speaker);
     speaker.addFrame(frame, this.#mixerInput.addFrame());
+  }
+
+  /** @param {import("./audio_mixer.js").AudioBlock} block */
+  #mixBlock(block) {
+    if (block.speakerID < 0) this.#mix.noteInterpreter(block);
+    else this.#mix.attenuateSpeaker(block);
+    this.#mixerInput.sendBlock(block);
   }
 
   #isAudioFailing() {
@@ -114,7 +124,7 @@ export class FramePlayback {
   #buildReport() {
     const now = getPageTime();
     const pictures = this.#video.tiles.map(({ picture }) => (picture && now - picture.time < videoTimeoutMs ? { ...picture, ageMs: now - picture.time } : undefined));
-    const talkers = [...this.#speakers].filter(([, { talkTime }]) => now - talkTime < talkingTimeoutMs);
+    const talkers = [...this.#speakers].filter(([key, { talkTime }]) => key > 0 && now - talkTime < talkingTimeoutMs);
     talkers.sort(([, left], [, right]) => right.talkTime - left.talkTime);
     const isVideoFailing = this.#video.tiles.some((tile) => tile.isFailing && now - tile.inputTime < videoTimeoutMs);
     const failure = this.#isAudioFailing() ? (isVideoFailing ? "undecodable_media" : "undecodable_sound") : isVideoFailing && "undecodable_video";

@@ -34,6 +34,7 @@ export class PeerSource {
   #region;
   #uploadLimit = -1;
   #allowsPeers = false;
+  #language = "";
   #links = new AbortController();
   #unusedWorkers = [createWorker(workerPath)];
   /** @type {Worker | undefined} Exists while the core runs. */
@@ -68,6 +69,11 @@ export class PeerSource {
     if (!needsRestart || !this.#worker) return;
     const linkPort = this.#replaceLinks();
     this.#worker.postMessage({ restart: { linkPort } }, linkPort ? [linkPort] : []);
+  }
+
+  /** @param {string} language */
+  setLanguage(language) {
+    if (language !== this.#language) this.#sendCommand({ language: (this.#language = language) });
   }
 
   /** Closes all connections to colleagues, and returns the port for new ones if those are allowed. */

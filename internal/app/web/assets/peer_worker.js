@@ -17,6 +17,7 @@ import { sampleClock } from "./playback_clock.js";
  * @typedef {object} WorkerCommand A later message to the worker.
  * @property {number} [uploadLimit]
  * @property {string} [config]
+ * @property {string} [language]
  * @property {boolean} [shouldLeave]
  * @property {{linkPort: MessagePort | undefined}} [restart] Replaces the core, whose links are fixed at its start.
  */
@@ -67,13 +68,16 @@ async function joinMeeting(module, { playback: playbackInput, ...options }) {
     });
   };
   peer = await startCore();
-  return async ({ uploadLimit, config, shouldLeave, restart }) => {
+  let selectedLanguage = "";
+  return async ({ uploadLimit, language, config, shouldLeave, restart }) => {
     if (uploadLimit !== undefined) peer.setUploadLimit((options.uploadLimit = uploadLimit));
+    if (language !== undefined) peer.setLanguage((selectedLanguage = language));
     if (config !== undefined) peer.setConfig((options.config = config));
     if (shouldLeave || restart) peer.leave();
     if (!restart) return;
     options.linkPort = restart.linkPort;
     peer = await startCore();
+    peer.setLanguage(selectedLanguage);
   };
 }
 

@@ -3,6 +3,7 @@
 import { createElement, getElement, setVisible } from "./dom.js";
 import { getCaptionLabel, getChosenLanguage, setChosenLanguage } from "./languages.js";
 import { translate } from "./messages.js";
+import { SoundLanguageSelect } from "./sound_language.js";
 import { tabStorage } from "./storage.js";
 
 const viewingStateKey = "replay_state";
@@ -11,6 +12,7 @@ const viewingStateKey = "replay_state";
  * @typedef {object} Playback The response of /api/replay/playback.
  * @property {string} digest
  * @property {string} video_path
+ * @property {Record<string, string>} [language_paths] The video with each language's interpreters.
  * @property {{start_seconds: number, title: string}[]} chapters
  * @property {{language: string, path: string, is_automatic?: boolean}[]} captions
  */
@@ -30,6 +32,9 @@ export class ReplayPlayer {
   #resumeState = { seconds: 0, isPaused: false };
   /** The Playback.digest of the source, or empty before the first. */
   #digest = "";
+  /** Loads the present source in the chosen language. */
+  #loadVideo = () => {};
+  #soundLanguage = new SoundLanguageSelect(() => this.#loadVideo());
 
   constructor() {
     const { video } = this;
@@ -55,7 +60,7 @@ export class ReplayPlayer {
    * @param {string} serverURL
    * @param {Playback} playback
    */
-  setSource(serverURL, { digest, video_path: videoPath, chapters, captions }) {
+  setSource(serverURL, { digest, video_path: videoPath, language_paths: languagePaths = {}, chapters, captions }) {
     let shownLanguage = this.#digest ? this.#getCaptionLanguage() : getChosenLanguage("caption");
     const beforeReload = this.#digest ? undefined : JSON.parse(tabStorage.getItem(viewingStateKey) ?? "{}");
     if (beforeReload?.digest === digest) [this.#resumeState, shownLanguage] = [beforeReload.resumeState, beforeReload.language];
@@ -66,7 +71,8 @@ export class ReplayPlayer {
     }));
     this.#select.replaceChildren(new Option(translate("captions_off"), ""), ...captions.map(({ language }, index) => new Option(translate("captions_in", { language: labels[index] }), language)));
     this.#showCaptions(shownLanguage);
-    this.video.src = serverURL + videoPath;
+    this.#loadVideo = () => (this.video.src = serverURL + (languagePaths[this.#soundLanguage.offerLanguages(Object.keys(languagePaths))] ?? videoPath));
+    this.#loadVideo();
     if (JSON.stringify(chapters) !== JSON.stringify(this.#chapters)) this.#renderChapters(chapters);
     setVisible("captions", captions.length > 0);
     setVisible("replay", true);

@@ -79,13 +79,23 @@ export function renderState(state, isMicrophoneOn, isJoined, pageWarnings, isPre
   setText("explanation", explanation + (isPresenting && tone === "live" ? screenNote : ""));
   setText("banner", state?.view.banner ?? "");
   setVisible("producer-mute", state?.state === "connected" && state.is_muted && state.is_on_stage);
+  renderSavedState(state);
+  renderWarnings([...pageWarnings, ...(state?.warnings ?? [])]);
+}
+
+/** @param {SpeakerState | undefined} state */
+export function renderSavedState(state) {
   if (state?.saved_until_ms) {
     const exception = state.may_lack_media ? ", but a part may be missing" : "";
     setPill("saved", `Saved up to ${new Date(state.saved_until_ms).toLocaleTimeString()}${exception}`, state.saved_lag_ms > savedLagWarningMs ? "warning" : "good");
   } else {
     setPill("saved", state?.is_publishing ? "Not saved yet" : "", "warning");
   }
-  const warnings = [...pageWarnings, ...(state?.warnings ?? [])].filter(Boolean).map(formatError);
+}
+
+/** @param {string[]} texts The empty ones are omitted. */
+export function renderWarnings(texts) {
+  const warnings = texts.filter(Boolean).map(formatError);
   const list = getElement("warnings", HTMLElement);
   if (list.textContent !== warnings.join("")) list.replaceChildren(...warnings.map((warning) => createElement("li", "", warning)));
 }
@@ -109,10 +119,14 @@ export function renderControls(capture, hasOtherPublisher, otherOffStates) {
   setVisible("other-publisher", hasOtherPublisher);
 }
 
-/** @param {import("./capture.js").Capture} capture */
-export async function renderDevices(capture) {
+/**
+ * @param {import("./capture.js").Capture} capture
+ * @param {("microphone" | "camera")[]} [sources]
+ */
+export async function renderDevices(capture, sources = ["microphone", "camera"]) {
   const devices = await navigator.mediaDevices.enumerateDevices();
-  for (const [id, kind] of /** @type {const} */ ([["microphone", "audioinput"], ["camera", "videoinput"]])) {
+  for (const id of sources) {
+    const kind = id === "camera" ? "videoinput" : "audioinput";
     const select = getElement(id, HTMLSelectElement);
     const currentID = capture.getDeviceID(id) ?? select.value;
     const options = devices.filter((device) => device.kind === kind && device.deviceId).map(({ label, deviceId }) => new Option(label || id, deviceId, false, deviceId === currentID));

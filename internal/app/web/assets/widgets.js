@@ -88,7 +88,7 @@ export function renderAlerts(alerts) {
   syncChildren(getElement("alerts", HTMLElement), alerts, (text) => text, (text) => createElement("li", "", text), () => {});
 }
 
-/** @typedef {{id: string, kind: string, subject?: string, speaker?: number, text?: string, is_block?: boolean, actor: string, time: string}} LogEntry */
+/** @typedef {{id: string, kind: string, subject?: string, speaker?: number, text?: string, is_block?: boolean, is_handover?: boolean, actor: string, time: string}} LogEntry */
 
 /**
  * Lists the producers' actions in #log, the latest first.
@@ -97,7 +97,7 @@ export function renderAlerts(alerts) {
  * @param {{id: string, is_in_effect: boolean}[]} [pending] The entries that are not complete.
  */
 export function renderLog(entries, speakers, pending = []) {
-  const describeAction = (/** @type {LogEntry} */ { kind, subject, speaker: id, text, is_block }) => {
+  const describeAction = (/** @type {LogEntry} */ { kind, subject, speaker: id, text, is_block, is_handover }) => {
     const speaker = speakers.find((candidate) => (subject ? candidate.subject === subject : candidate.id === id))?.name || subject || `speaker ${id}`;
     const guestName = speakers.find((candidate) => candidate.subject === text && /^guest-[0-9a-f]+$/.test(text ?? ""))?.name;
     return {
@@ -105,8 +105,8 @@ export function renderLog(entries, speakers, pending = []) {
       end_meeting: "ended the meeting",
       pin_speaker: `pinned ${speaker}`,
       unpin_speaker: "removed the pin",
-      mute_speaker: `muted ${speaker}`,
-      unmute_speaker: `unmuted ${speaker}`,
+      mute_speaker: is_handover ? `took over from ${speaker}` : `muted ${speaker}`,
+      unmute_speaker: is_handover ? "went on air" : `unmuted ${speaker}`,
       move_on_stage: `brought ${speaker} on stage`,
       move_backstage: `moved ${speaker} backstage`,
       set_banner: text ? `posted the banner “${text}”` : "removed the banner",

@@ -15,7 +15,9 @@ type initCommand struct {
 	Meeting   string   `default:"all-hands" help:"Name of the first meeting."`
 	Title     string   `help:"What the pages call the meeting. The default is its name."`
 	portFlags
-	Set []string `sep:"none" placeholder:"KEY=VALUE" help:"Change a relay setting."`
+	ACMEDirectory string   `name:"acme-directory" placeholder:"URL" help:"Servers order and renew their certificates at this ACME directory, whose terms you accept."`
+	ACMEEmail     string   `name:"acme-email" placeholder:"ADDRESS" help:"Contact of the ACME accounts."`
+	Set           []string `sep:"none" placeholder:"KEY=VALUE" help:"Change a relay setting."`
 }
 
 // portFlags select the addresses of new servers.
@@ -34,6 +36,7 @@ func (flags portFlags) getHostList() config.HostList {
 func (command *initCommand) Run(ctx context.Context) error {
 	hosts := command.getHostList()
 	hosts.Meeting, hosts.Regions = command.Meeting, command.Region
+	hosts.ACME = config.ACME{DirectoryURL: command.ACMEDirectory, Email: command.ACMEEmail}
 	cluster, err := config.NewClusterForHosts(ctx, hosts)
 	if err != nil {
 		return err
@@ -72,6 +75,9 @@ func printServer(directory string, servers *config.Deployment, server config.Clu
 	ports := fmt.Sprintf("UDP ports %d to %d", port, port+len(advertised.CellAddresses))
 	if !advertised.IngestAddress.Addr().IsLoopback() { // On loopback, WebRTC takes any free port.
 		ports += fmt.Sprintf(", UDP and TCP port %d", port+config.WebRTCPortOffset)
+	}
+	if server.TLS.ACME.DirectoryURL != "" {
+		ports += ", TCP port 80"
 	}
 	fmt.Printf("\n%s: %s, %s\n", server.Name, advertised.URL, ports)
 	if server.TLS.CertificateFile != "" {

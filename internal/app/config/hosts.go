@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -30,12 +31,14 @@ type HostList struct {
 	HTTPPort uint16
 	// IsTLSDisabled selects http URLs. Loopback hosts never use TLS.
 	IsTLSDisabled bool
+	// ACME, if it names a directory, replaces the certificate files.
+	ACME ACME
 }
 
-// NewClusterForHosts assigns ports to the hosts and calls NewCluster. Servers with https URLs expect
+// NewClusterForHosts assigns ports to the hosts and calls NewCluster. Without ACME, servers with https URLs expect
 // tls.crt and tls.key beside their configuration.
 func NewClusterForHosts(ctx context.Context, hosts HostList) (*Cluster, error) {
-	if err := hosts.checkCellCount(); err != nil {
+	if err := cmp.Or(hosts.checkCellCount(), hosts.ACME.Validate()); err != nil {
 		return nil, err
 	}
 	spec := ClusterSpec{Meeting: hosts.Meeting}
@@ -68,6 +71,9 @@ func NewClusterForHosts(ctx context.Context, hosts HostList) (*Cluster, error) {
 	for index := range cluster.Servers {
 		server := &cluster.Servers[index]
 		advertised := cluster.Deployment.GetServer(server.ID)
+		if server.TLS.ACME = hosts.ACME; hosts.ACME.DirectoryURL != "" && (ordinals[index] > 0 || !strings.HasPrefix(advertised.URL, "https:")) {
+			return nil, fmt.Errorf("server %s has the URL %s, expected for ACME an https URL and a host of its own", server.Name, advertised.URL)
+		}
 		server.applyHostDefaults(advertised.URL, advertised.IngestAddress.Addr(), ordinals[index])
 	}
 	return cluster, nil
@@ -87,7 +93,10 @@ func (server *Server) applyHostDefaults(serverURL string, ip netip.Addr, ordinal
 		metricsHost = ip.String()
 	}
 	server.Listen.Metrics = net.JoinHostPort(metricsHost, strconv.Itoa(defaultMetricsPort+ordinal))
-	if strings.HasPrefix(serverURL, "https:") {
+	switch {
+	case !strings.HasPrefix(serverURL, "https:"):
+		server.TLS.ACME = ACME{}
+	case server.TLS.ACME.DirectoryURL == "":
 		server.TLS.CertificateFile, server.TLS.KeyFile = "tls.crt", "tls.key"
 	}
 }

@@ -109,7 +109,7 @@ func (directory *Directory) copySiblingConfig(region *deployment.Region) Server 
 		sibling := GetServerDefaults()
 		if loadFile(GetServerConfigPath(directory.Path, server.Name), &sibling, func() error { return nil }) == nil {
 			copied.StartLive, copied.SubnetMapFile, copied.SignIn = sibling.StartLive, sibling.SubnetMapFile, sibling.SignIn
-			copied.TLS.CAFile, copied.TrustForwardedFor = sibling.TLS.CAFile, sibling.TrustForwardedFor
+			copied.TLS.CAFile, copied.TLS.ACME, copied.TrustForwardedFor = sibling.TLS.CAFile, sibling.TLS.ACME, sibling.TrustForwardedFor
 			break
 		}
 	}

@@ -22,7 +22,10 @@ func (loaded *LoadedServer) MergeReload(reloaded *LoadedServer) (merged *LoadedS
 	deferredKeys = slices.Concat(
 		keepValue("meeting", &next.Meeting, current.Meeting), keepValue("settings", &next.Settings, current.Settings),
 		keepValue("start_live", &merged.StartLive, loaded.StartLive), keepValue("data_directory", &merged.DataDirectory, loaded.DataDirectory))
-	return merged, deferredKeys, nil
+	if acmeKeys := keepValue("tls.acme", &merged.TLS.ACME, loaded.TLS.ACME); acmeKeys != nil { // The files and ACME exclude each other.
+		merged.TLS, deferredKeys = loaded.TLS, append(deferredKeys, acmeKeys...)
+	}
+	return merged, append(deferredKeys, keepValue("listen.acme", &merged.Listen.ACME, loaded.Listen.ACME)...), nil
 }
 
 // keepValue sets target to current, and returns key if that changes it.

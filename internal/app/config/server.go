@@ -42,6 +42,7 @@ type Listen struct {
 	Ingest  netip.AddrPort   `yaml:"ingest" comment:"IP:PORT for ingest_address."`
 	Cells   []netip.AddrPort `yaml:"cells,flow" comment:"IP:PORT for each of cell_addresses."`
 	WebRTC  netip.AddrPort   `yaml:"webrtc" comment:"IP:PORT, UDP and TCP, for browsers that watch without the agent. The default port is that of ingest_address plus 1000. Browsers are told the IP address of ingest_address and this port."`
+	ACME    string           `yaml:"acme" comment:"[HOST]:PORT at which the server answers ACME challenges, if tls.acme is set. The default is :80."`
 	Metrics string           `yaml:"metrics" comment:"[HOST]:PORT of Prometheus metrics, over plain HTTP without authentication. Empty turns them off."`
 }
 
@@ -50,6 +51,7 @@ type TLS struct {
 	CertificateFile string `yaml:"certificate_file"`
 	KeyFile         string `yaml:"key_file"`
 	CAFile          string `yaml:"ca_file" comment:"PEM certificates to trust for the other servers' URLs, besides the system's. Empty trusts the chain in certificate_file."`
+	ACME            ACME   `yaml:"acme" comment:"Orders and renews the certificate, in place of certificate_file and key_file. It needs TCP port 80."`
 }
 
 // LoadedServer is a server's configuration, with paths and listen addresses resolved, and the files that it names.
@@ -106,6 +108,9 @@ func LoadServer(path string) (*LoadedServer, error) {
 	if loaded.Path, err = filepath.Abs(path); err != nil {
 		return nil, err
 	}
+	if loaded.TLS.ACME.DirectoryURL != "" {
+		loaded.Listen.ACME = cmp.Or(loaded.Listen.ACME, defaultACMEAddress)
+	}
 	loaded.Listen.applyDefaults(loaded.Deployment.GetServer(loaded.ID), len(loaded.ServerAddresses) > 0 || loaded.hasPeerOfOtherFamily())
 	return loaded, nil
 }
@@ -146,7 +151,7 @@ func (loaded *LoadedServer) validate() error {
 	if loaded.DataDirectory == "" {
 		return newKeyError("data_directory", "is empty, expected a path")
 	}
-	return cmp.Or(checkListenAddress("listen.http", loaded.Listen.HTTP), checkListenAddress("listen.metrics", loaded.Listen.Metrics), loaded.SignIn.validate())
+	return cmp.Or(loaded.validateACME(), checkListenAddress("listen.http", loaded.Listen.HTTP), checkListenAddress("listen.metrics", loaded.Listen.Metrics), loaded.SignIn.validate())
 }
 
 // checkListenAddress accepts [HOST]:PORT and the empty string.

@@ -27,7 +27,7 @@ type serverCredentials struct {
 func loadPeerTrust(loaded *config.LoadedServer) (*httpapi.Trust, error) {
 	// Siblings present the previous chain until they are renewed too.
 	keepsEarlier := loaded.TLS.CAFile == ""
-	trust, err := httpapi.LoadTrust(cmp.Or(loaded.TLS.CAFile, loaded.TLS.CertificateFile), keepsEarlier)
+	trust, err := httpapi.LoadTrust(cmp.Or(loaded.TLS.CAFile, loaded.GetCertificateFiles().CertificateFile), keepsEarlier)
 	if err != nil {
 		return nil, fmt.Errorf("tls.ca_file, or without it tls.certificate_file, is unusable: %w", err)
 	}
@@ -39,7 +39,7 @@ func loadCredentials(loaded *config.LoadedServer, logger *slog.Logger) (credenti
 	if credentials.peerTrust, err = loadPeerTrust(loaded); err != nil {
 		return nil, err
 	}
-	if credentials.certificates, err = loadCertificates(loaded.TLS, logger); err != nil {
+	if credentials.certificates, err = loadCertificates(loaded.GetCertificateFiles(), logger); err != nil {
 		return nil, err
 	}
 	if loaded.SignIn.Issuer == "" {

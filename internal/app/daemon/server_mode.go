@@ -132,13 +132,18 @@ func RunServer(ctx context.Context, loaded *config.LoadedServer, options ServerO
 
 func runServerModes(ctx context.Context, mode serverMode, options ServerOptions, logger *slog.Logger) (err error) {
 	loaded := mode.configured
-	if mode.credentials, err = loadCredentials(loaded, logger.With("server", loaded.Name)); err != nil {
-		return err
-	}
 	if mode.directoryLock, err = native.AcquireDirectoryLock(loaded.DataDirectory); err != nil {
 		return err
 	}
 	defer mode.directoryLock.Release()
+	certificateOrders, err := startACME(ctx, loaded, mode.directoryLock, logger.With("server", loaded.Name))
+	defer certificateOrders.stop()
+	if err != nil || ctx.Err() != nil {
+		return err
+	}
+	if mode.credentials, err = loadCredentials(loaded, logger.With("server", loaded.Name)); err != nil {
+		return err
+	}
 	if mode.identity, err = claimDataDirectory(ctx, mode, logger.With("server", loaded.Name)); err != nil && ctx.Err() == nil {
 		return err
 	}
@@ -156,6 +161,7 @@ func runServerModes(ctx context.Context, mode serverMode, options ServerOptions,
 		if isStopping, shouldRestart := mode.processState.GetStopRequest(); isStopping {
 			return getStopResult(shouldRestart)
 		}
+		certificateOrders.updateMembers(mode.configured)
 		mode.meeting = selectMeeting(mode.configured, mode.selection)
 		mode.identity = updateIdentity(mode.directoryLock, mode.meeting, mode.identity, logger)
 		next, err := runServerMode(ctx, mode, options, logger)

@@ -29,7 +29,7 @@ const (
 func checkServerHost(ctx context.Context, checkConfig *Config) []Finding {
 	loaded, client := checkConfig.Server, checkConfig.HTTPClient
 	findings := slices.Concat(checkDisk(ctx, checkConfig), checkSocketBuffers(), checkCongestionControl())
-	if loaded.TLS.CertificateFile != "" {
+	if loaded.GetCertificateFiles().CertificateFile != "" {
 		findings = append(findings, checkCertificateFile(loaded, client))
 	}
 	if region := loaded.Deployment.Regions[loaded.ID.Region]; region.CountServers() < 2 {
@@ -89,8 +89,12 @@ func checkCongestionControl() []Finding {
 
 // checkCertificateFile verifies the configured chain as client would, without a running server.
 func checkCertificateFile(loaded *config.LoadedServer, client *http.Client) Finding {
-	path := loaded.TLS.CertificateFile
-	pair, err := tls.LoadX509KeyPair(path, loaded.TLS.KeyFile)
+	files := loaded.GetCertificateFiles()
+	path := files.CertificateFile
+	pair, err := tls.LoadX509KeyPair(path, files.KeyFile)
+	if err != nil && files.ACME.DirectoryURL != "" {
+		return newFinding(Failed, "certificate", "Start the server with TCP port 80 open. Its log says why ACME gave no certificate.", "%s: %v", path, err)
+	}
 	if err != nil {
 		return newFinding(Failed, "certificate", "Put the PEM certificate chain and its key at tls.certificate_file and tls.key_file.", "%s: %v", path, err)
 	}

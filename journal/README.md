@@ -41,6 +41,7 @@ Each file of `decisions/` gives one problem, the options that were tried with th
 - [An independent check of the promises](decisions/independent-check.md)
 - [Key frames that the mesh cannot pass on in time](decisions/key-frames.md)
 - [New server keys wait for the meeting's end](decisions/key-replacement.md)
+- [Certificates by ACME, for a name that leads to any server](decisions/acme.md)
 - [What a page costs its laptop and its server](decisions/page-cost.md)
 - [Mixing the MP4's sound in parallel](decisions/parallel-mix.md)
 - [Newcomers to a lost region, and a region scattered over cells](decisions/lost-region-newcomers.md)

@@ -76,7 +76,7 @@ type Manager struct {
 func NewManager(config Config, members Members) *Manager {
 	manager := &Manager{config: config, namesChanged: make(chan struct{}, 1), hasCertificate: make(chan struct{})}
 	manager.members.Store(&members)
-	manager.responder.initialize(manager.members.Load)
+	manager.initialize(manager.members.Load)
 	return manager
 }
 

@@ -13,6 +13,7 @@ Each file of `decisions/` gives one problem, the options that were tried with th
 - [Narrow and missing links between regions](decisions/backbone-congestion.md)
 - [Backbone: parity, resends and failover](decisions/backbone-parity.md)
 - [The baseline: one request per chunk](decisions/baseline.md)
+- [A meeting's branding is a second text log](decisions/branding.md)
 - [The mesh beside a busy server](decisions/busy-server.md)
 - [The fault campaign](decisions/campaign.md)
 - [Who assigns attendees to cells](decisions/cell-assignment.md)
@@ -75,6 +76,7 @@ Each file of `decisions/` gives one problem, the options that were tried with th
 - [The bit rate that the mesh is planned for](decisions/planned-bitrate.md)
 - [Networks that police UDP](decisions/policed-udp.md)
 - [Policers below the rate of video](decisions/policers-below-video-rate.md)
+- [Frames, room displays and calendar files](decisions/portals-and-rooms.md)
 - [An encoder that directly follows another gets its own epoch](decisions/publisher-epochs.md)
 - [Pulling ahead, and who decides the topology](decisions/pull-ahead.md)
 - [What a raised cap counts on](decisions/raising-the-cap.md)
@@ -114,6 +116,7 @@ Each file of `decisions/` gives one problem, the options that were tried with th
 - [TCP: which algorithm, and how to model it](decisions/tcp-model.md)
 - [What TCP sends on its own](decisions/tcp-overhead.md)
 - [A throttled region of pages](decisions/throttled-region.md)
+- [The server puts one language into the page](decisions/translated-pages.md)
 - [An uplink that collapses](decisions/uplink-collapse.md)
 - [The WebRTC gateway](decisions/webrtc-gateway.md)
 - [Random workloads](decisions/workloads.md)

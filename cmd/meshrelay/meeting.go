@@ -29,6 +29,7 @@ type meetingCommand struct {
 	List      meetingListCommand      `cmd:"" help:"List the meetings."`
 	Create    meetingCreateCommand    `cmd:"" help:"Add a meeting."`
 	Schedule  meetingScheduleCommand  `cmd:"" help:"Change a meeting's start or title."`
+	Brand     meetingBrandCommand     `cmd:"" help:"Change a meeting's logo, color or waiting image."`
 	Start     meetingStartCommand     `cmd:"" help:"Open a meeting for its participants now. A producer then goes live."`
 	End       meetingEndCommand       `cmd:"" help:"End the current meeting for good."`
 	Delete    meetingDeleteCommand    `cmd:"" help:"Delete a meeting with its recording and report."`

@@ -190,7 +190,8 @@ func (job *directoryCopy) readFile(ctx context.Context, path string, name segmen
 	}
 	job.replays.addFile(path, data)
 	err = cmp.Or(err, job.text.addFile(path, data, job.region))
-	if meeting, isLog := textlog.ParseFilePath(path); isLog && err == nil && hasSignature(job.getMeeting(segment.GetMeetingID(meeting)).ledger.Seal, job.region) {
+	meeting, isLog := textlog.ParseFilePath(path)
+	if _, isBranding := textlog.ParseLogName(meeting); isLog && !isBranding && err == nil && hasSignature(job.getMeeting(segment.GetMeetingID(meeting)).ledger.Seal, job.region) {
 		return job.text.addExpectation(meeting, data)
 	}
 	return data, err
@@ -221,6 +222,7 @@ func (job *directoryCopy) checkMeeting(id segment.MeetingID) {
 		return
 	}
 	job.text.compareMeeting(&job.verdict, id, name, job.region)
+	job.text.compareBranding(&job.verdict, name, job.region)
 	job.checkReplay(meeting.state)
 	switch {
 	case missingCount > 0:

@@ -61,6 +61,14 @@ func (text *copiedText) compareMeeting(verdict *Verdict, id segment.MeetingID, n
 	}
 }
 
+// compareBranding adds a problem if the copy lacks a change of the branding of the meeting with name that other servers have.
+func (text *copiedText) compareBranding(verdict *Verdict, name, region string) {
+	if logName := textlog.GetBrandingLogName(name); !text.logs[segment.GetMeetingID(logName)].IncludesVector(text.expected[logName]) {
+		verdict.AddProblem(Unverified, "the copy of meeting %s lacks a logo, color or waiting image that other servers have; "+
+			"repeat the command once this server has caught up, or use another server of region %s", name, region)
+	}
+}
+
 // checkMeeting adds a problem unless the copy has all text that region has confirmed of meeting, whose recording it has sealed.
 func (text *copiedText) checkMeeting(verdict *Verdict, id segment.MeetingID, name, region string, meeting *copiedMeeting) {
 	switch summary := text.logs[id]; {
@@ -97,10 +105,11 @@ func waitForTextSeals(ctx context.Context, files fs.FS, region string, deadline 
 
 // waitForText waits until ctx ends for the data directory files to have expected, which a running server can still be receiving.
 func waitForText(ctx context.Context, files fs.FS, expected textlog.Holdings) {
-	isPending := func(meeting string) bool {
-		data, _ := fs.ReadFile(files, textlog.GetFilePath(meeting)) // CopyDirectory reports a failure.
+	isPending := func(logName string) bool {
+		data, _ := fs.ReadFile(files, textlog.GetFilePath(logName)) // CopyDirectory reports a failure.
 		summary, _ := textlog.SummarizeFile(data, "")
-		return !summary.IncludesVector(expected[meeting]) && !IsMeetingDeleted(files, meeting)
+		meeting, _ := textlog.ParseLogName(logName)
+		return !summary.IncludesVector(expected[logName]) && !IsMeetingDeleted(files, meeting)
 	}
 	for meeting := range expected {
 		for ctx.Err() == nil && isPending(meeting) {

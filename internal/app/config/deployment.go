@@ -6,6 +6,7 @@ import (
 	"math"
 	"net/netip"
 	"net/url"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -21,6 +22,9 @@ const MaxCellsPerServer = 64
 const deploymentHeader = "The meshrelay deployment. It holds no secret: servers publish it to agents. Every server needs the same " +
 	"copy, and a SIGHUP after a change. Keep the order of the regions."
 
+// embedOriginPattern matches a host source of Content Security Policy with a scheme and without a path. A wildcard needs two further labels.
+var embedOriginPattern = regexp.MustCompile(`^(?i:https?)://(\*\.[A-Za-z0-9-]+\.)?[A-Za-z0-9-]+(\.[A-Za-z0-9-]+)*(:\d{1,5})?/?$`)
+
 // Deployment is the contents of deployment.yaml.
 type Deployment struct {
 	deployment.Deployment
@@ -28,8 +32,10 @@ type Deployment struct {
 	// Title may be empty; see GetTitle.
 	Title string
 	// LinkURL is the origin that all servers share, or empty.
-	LinkURL  string
-	Settings settings.Settings
+	LinkURL string
+	// EmbedOrigins may frame the attendee's and the replay's page.
+	EmbedOrigins []string
+	Settings     settings.Settings
 	// RetiredServers has the names of all servers that were retired.
 	RetiredServers []string
 }
@@ -39,6 +45,7 @@ type deploymentFile struct {
 	Meeting        string          `yaml:"meeting" comment:"Name of the first meeting. A token is valid for one meeting, and each meeting has its own recording. Once meshrelay meeting has started another, the servers ignore this key."`
 	Title          string          `yaml:"title" comment:"What the pages call the meeting, such as 'Q3 all-hands'. Empty shows its name."`
 	LinkURL        string          `yaml:"link_url,omitempty" comment:"Base URL of meeting links. Its host name resolves to every server, and every server's certificate has that name."`
+	EmbedOrigins   []string        `yaml:"embed_origins,omitempty" comment:"Sites that may show the attendee's page and the replay in a frame, such as https://intranet.example.com or https://*.example.com."`
 	AuthorityKey   key             `yaml:"authority_key" comment:"Public key that identifies the deployment. It verifies tokens unless token_keys is set."`
 	TokenKeys      []key           `yaml:"token_keys,omitempty" comment:"Public keys that verify tokens, the latest first. meshrelay deployment rotate-key writes them."`
 	Regions        []regionEntry   `yaml:"regions"`
@@ -98,6 +105,7 @@ func decodeDeployment(document *strictyaml.Document) (*Deployment, error) {
 	}
 	decoded := &Deployment{Meeting: file.Meeting, Title: file.Title, Settings: settings.Settings(file.Settings)}
 	decoded.LinkURL, decoded.RetiredServers = strings.TrimRight(file.LinkURL, "/"), file.RetiredServers
+	decoded.EmbedOrigins = file.EmbedOrigins
 	decoded.AuthorityKey = file.AuthorityKey[:]
 	for _, tokenKey := range file.TokenKeys {
 		decoded.TokenKeys = append(decoded.TokenKeys, tokenKey[:])
@@ -134,7 +142,7 @@ func (source *Deployment) Encode() ([]byte, error) {
 
 func (source *Deployment) convertToFile() *deploymentFile {
 	file := &deploymentFile{fileHeader: fileHeader{FormatVersion}, Meeting: source.Meeting, Title: source.Title, AuthorityKey: key(source.AuthorityKey), Settings: changedSettings(source.Settings)}
-	file.LinkURL, file.RetiredServers = source.LinkURL, source.RetiredServers
+	file.LinkURL, file.EmbedOrigins, file.RetiredServers = source.LinkURL, source.EmbedOrigins, source.RetiredServers
 	for _, tokenKey := range source.TokenKeys {
 		file.TokenKeys = append(file.TokenKeys, key(tokenKey))
 	}
@@ -224,6 +232,11 @@ func (file *deploymentFile) validate() error {
 	if file.LinkURL != "" {
 		if err := checkServerURL("link_url", file.LinkURL); err != nil {
 			return err
+		}
+	}
+	for index, origin := range file.EmbedOrigins {
+		if !embedOriginPattern.MatchString(origin) {
+			return newKeyError(fmt.Sprint("embed_origins.", index), "is %q, expected https://HOST[:PORT] or https://*.DOMAIN[:PORT], without a path", origin)
 		}
 	}
 	firstUses := make(firstUseMap)

@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/meshrelay/internal/app/branding"
 	"example.com/meshrelay/internal/app/config"
 	"example.com/meshrelay/internal/app/console/statistics"
 	"example.com/meshrelay/internal/app/eventtext/textlog"
@@ -92,6 +93,7 @@ type Config struct {
 	HasControlLog func(meeting string) bool
 	// TextStore receives the other servers' captions, questions and votes.
 	TextStore *textlog.Store
+	Branding  *branding.Service
 	// ListOtherSubjects returns the subjects that one person has besides subject, as an attendee and as a guest. It may be nil.
 	ListOtherSubjects func(subject string) []string
 	// Choices is copied between all servers. It may be nil.

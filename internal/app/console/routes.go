@@ -55,6 +55,7 @@ func (console *Console) Mount(mux *http.ServeMux) {
 		{http.MethodGet, "report/{file}", readers, console.serveReportFile},
 		{http.MethodPost, "rehearsal", readers, console.startRehearsal},
 		{http.MethodDelete, "rehearsal", readers, console.stopRehearsal},
+		{http.MethodPatch, "meetings/{name}/branding", readers, console.changeBranding},
 		{http.MethodPost, "cues", []auth.Role{auth.Producer}, console.sendCue},
 		{http.MethodPost, "drain", []auth.Role{auth.Operator}, console.startDrain},
 		{http.MethodPost, "erasure", []auth.Role{auth.Operator}, console.erasePerson},

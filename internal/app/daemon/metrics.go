@@ -47,6 +47,7 @@ func (collector serverCollector) Collect(metrics chan<- prometheus.Metric) {
 	sink.putCounter("overload_refusals_total", "Visits and TLS handshakes refused for lack of processor time.", process.overload.refusedCount.Load())
 	process.collectMonitor(sink)
 	process.collectReplays(sink)
+	sink.putCounter("branding_sent_bytes_total", "Logos and waiting images sent. Like the page's files, they are outside the egress cap.", process.text.branding.GetSentBytes())
 	status.ControlHealth.DamagedFileCount += int(process.damagedLogCount.Load())
 	collectIngest(sink, &status)
 	if meeting := process.mode.meetingRecording; process.mode.rehearsal != nil { // The rehearsal's own store starts empty, and so is complete.

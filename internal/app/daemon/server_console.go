@@ -32,6 +32,7 @@ func (process *Server) mountConsole() {
 		Rehearsal: process.mode.rehearsal, MeetingControl: process.mode.meetingControl, ProcessState: process.mode.processState,
 		StopServer: process.requestStop, IsMeetingDeleted: process.isMeetingDeleted, HasControlLog: process.hasControlLog,
 		TextStore:         process.text.store,
+		Branding:          process.text.branding,
 		ListOtherSubjects: process.text.service.ListOtherSubjects,
 		Choices:           process.getServerOnlyDirectory(),
 		GetReplayCopy:     process.replays.GetStatus,

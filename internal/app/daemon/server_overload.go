@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/meshrelay/internal/app/branding"
 	"example.com/meshrelay/internal/app/httpapi"
 	"example.com/meshrelay/internal/app/signin"
 	"example.com/meshrelay/internal/app/web"
@@ -60,10 +61,10 @@ func startsVisit(request *http.Request) bool {
 
 func continuesVisit(path string) bool {
 	switch path {
-	case signin.CallbackPath, "/api/meeting", "/api/peer", "/replay", "/api/replay":
+	case signin.CallbackPath, "/api/meeting", "/api/peer", "/replay", "/api/replay", "/api/invitation.ics", "/api/sign-in-code":
 		return true
 	}
-	return strings.HasPrefix(path, "/assets/") || strings.HasPrefix(path, "/module/")
+	return strings.HasPrefix(path, "/assets/") || strings.HasPrefix(path, "/module/") || strings.HasPrefix(path, branding.ImagePathPrefix)
 }
 
 // wrapHandler queues or refuses the requests of visits, and passes the others at once.

@@ -1,12 +1,14 @@
 package daemon
 
 import (
+	"cmp"
 	"path/filepath"
 	"slices"
 	"sync"
 	"time"
 
 	"example.com/meshrelay/internal/app/archive"
+	"example.com/meshrelay/internal/app/branding"
 	"example.com/meshrelay/internal/app/gateway"
 	"example.com/meshrelay/internal/app/web"
 	"example.com/meshrelay/internal/driver/native"
@@ -51,6 +53,8 @@ func (process *Server) mountPages() error {
 			isInRegion := func(peer ingest.PeerStatus) bool { return int(peer.ID.Region) == region }
 			return region != int(loaded.ID.Region) && len(reachable) > 0 && !slices.ContainsFunc(reachable, isInRegion) || slices.Contains(getHostedRegions(), uint8(region))
 		},
+		LinkURL:             cmp.Or(loaded.Deployment.LinkURL, loaded.Deployment.GetServer(loaded.ID).URL),
+		DescribeBranding:    func(meeting string) branding.Description { return process.text.branding.DescribeBranding(meeting) },
 		ServerOnlyDirectory: string(process.getServerOnlyDirectory()),
 	})
 	return nil

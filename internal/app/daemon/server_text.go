@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/app/archive"
+	"example.com/meshrelay/internal/app/branding"
 	"example.com/meshrelay/internal/app/eventtext"
 	"example.com/meshrelay/internal/app/eventtext/board"
 	"example.com/meshrelay/internal/app/eventtext/textlog"
@@ -28,6 +29,8 @@ const minAbandonmentDelay = time.Second
 type serverText struct {
 	store   *textlog.Store
 	service *eventtext.Service
+	// branding keeps its logs in store.
+	branding *branding.Service
 	// feed serves the pages that play by WHEP, and so receive no manifests.
 	feed web.TextFeed
 }
@@ -79,6 +82,8 @@ func (process *Server) mountText() {
 		},
 	})
 	process.text.service.Mount(process.Mux)
+	process.text.branding = branding.NewService(process.text.store)
+	process.text.branding.Mount(process.Mux)
 }
 
 // getQueuedDuration is eventtext.Config.GetQueuedDuration.
@@ -117,8 +122,13 @@ func (process *Server) getTextPolicies() func(meeting string) textlog.Policy {
 	if snapshot == nil {
 		return nil
 	}
-	return func(meeting string) textlog.Policy {
+	return func(logName string) textlog.Policy {
+		meeting, isBranding := textlog.ParseLogName(logName)
 		state, _ := snapshot.Schedule.FindMeeting(meeting)
+		if isBranding { // A meeting that is canceled before its start has no other data.
+			isCanceled := state.IsDeleted && !state.HasRun() && meeting != snapshot.Meeting
+			return textlog.Policy{IsDeleted: isCanceled || process.isMeetingDeleted(meeting), RedactRecord: func(payload []byte) []byte { return payload }}
+		}
 		hasEnded := state.HasEnded() || meeting == snapshot.Meeting && snapshot.Phase == control.Ended
 		policy := textlog.Policy{
 			IsDeleted: process.isMeetingDeleted(meeting), Version: len(snapshot.Erasures),

@@ -13,6 +13,9 @@ import (
 // attemptLifetimeSeconds is the time that a person has at the provider's pages.
 const attemptLifetimeSeconds = 15 * 60
 
+// popupStatePrefix starts the state of a sign-in in the pop-up of a framed page.
+const popupStatePrefix = "popup-"
+
 // attempt is a sign-in in progress. Its cookie is not signed: the browser that owns it may choose
 // any value, since role and meeting are only requests and the other fields protect that browser.
 type attempt struct {
@@ -25,15 +28,20 @@ type attempt struct {
 	isRetry bool
 }
 
+func (pending attempt) isPopup() bool { return strings.HasPrefix(pending.state, popupStatePrefix) }
+
 func (pending attempt) encode() string {
 	return strings.Join([]string{pending.nonce, pending.verifier, pending.role.String(), strconv.FormatBool(pending.isRetry), pending.meeting}, ".")
 }
 
-// getStartQuery returns the query of StartPath that requests the same role and meeting.
+// getStartQuery returns the query of StartPath that requests the same sign-in.
 func (pending attempt) getStartQuery() string {
 	query := url.Values{"role": {pending.role.String()}}
 	if pending.meeting != "" {
 		query.Set("meeting", pending.meeting)
+	}
+	if pending.isPopup() {
+		query.Set("popup", "")
 	}
 	return query.Encode()
 }

@@ -30,6 +30,7 @@ import (
 
 const (
 	// StartPath begins a sign-in. Its query parameter "role" defaults to attendee, and "meeting" names the link's meeting.
+	// With "popup", an attendee's page hands its token to the framed page that has opened it.
 	StartPath = "/sign-in"
 	// CallbackPath is the redirect URI's path.
 	CallbackPath = "/sign-in/callback"
@@ -147,6 +148,9 @@ func (handler *Handler) discoverProvider(ctx context.Context) (*discoveredProvid
 func (handler *Handler) startSignIn(ctx context.Context, writer http.ResponseWriter, request *http.Request) (location string, err error) {
 	query := request.URL.Query()
 	pending := attempt{state: rand.Text(), nonce: rand.Text(), verifier: oauth2.GenerateVerifier(), role: auth.Attendee, meeting: query.Get("meeting")}
+	if query.Has("popup") {
+		pending.state = popupStatePrefix + pending.state
+	}
 	if query.Has("meeting") {
 		if err := config.CheckName("meeting", pending.meeting); err != nil {
 			return "", httpapi.NewProblem(http.StatusBadRequest, "%v", err)
@@ -203,7 +207,11 @@ func (handler *Handler) finishSignIn(ctx context.Context, writer http.ResponseWr
 		return "", httpapi.NewProblem(http.StatusForbidden, "%v", err)
 	}
 	handler.config.Logger.Info("signed in", "subject", claims.Subject, "role", claims.Role, "meeting", claims.Meeting, "expiry", claims.Expiry, "expiry_after_end", claims.ExpiryAfterEnd)
-	return config.FormatLink(cmp.Or(handler.config.Deployment.LinkURL, handler.config.ServerURL), token), nil
+	location = config.FormatLink(cmp.Or(handler.config.Deployment.LinkURL, handler.config.ServerURL), token)
+	if pending.isPopup() && claims.Role == auth.Attendee {
+		location += "&popup"
+	}
+	return location, nil
 }
 
 // identifyPerson returns the identity that the callback's query proves.

@@ -28,13 +28,14 @@ const (
 var busyScriptHash = sha256.Sum256([]byte(busyScript))
 
 // BusyHandler answers 503 with a retry hint. A navigation gets a page that reloads itself after that delay.
+// That page has neither data nor controls, so any site may frame it, and a portal's frame recovers.
 var BusyHandler = httpapi.AllowCrossOrigin(httpapi.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) error {
 	seconds := minBusySeconds + rand.N(maxBusySeconds-minBusySeconds+1) //nolint:gosec // Jitter is not a secret.
 	if !strings.Contains(request.Header.Get("Accept"), "text/html") {
 		return &httpapi.Problem{Status: http.StatusServiceUnavailable, Detail: "the server is busy", RetryAfter: time.Duration(seconds) * time.Second}
 	}
 	header := writer.Header()
-	header.Set("Content-Security-Policy", "default-src 'none'; frame-ancestors 'none'; script-src 'sha256-"+base64.StdEncoding.EncodeToString(busyScriptHash[:])+"'")
+	header.Set("Content-Security-Policy", "default-src 'none'; script-src 'sha256-"+base64.StdEncoding.EncodeToString(busyScriptHash[:])+"'")
 	header.Set("Content-Type", "text/html; charset=utf-8")
 	header.Set("Cache-Control", "no-store")
 	header.Set("Retry-After", strconv.Itoa(seconds))

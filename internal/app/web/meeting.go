@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"time"
 
+	"example.com/meshrelay/internal/app/branding"
 	"example.com/meshrelay/internal/app/config"
 	"example.com/meshrelay/internal/app/gateway/rtpinput"
 	"example.com/meshrelay/internal/app/httpapi"
@@ -45,6 +46,9 @@ type meetingResponse struct {
 	// Refusal tells why a server admits the token nowhere else, and HasEnded that its meeting has ended. The doctor reads both.
 	Refusal  string `json:"refusal,omitempty"`
 	HasEnded bool   `json:"has_ended,omitempty"`
+	// StartTime is the scheduled start, and Branding the meeting's look. Only a server knows them.
+	StartTime time.Time            `json:"start_time,omitzero"`
+	Branding  branding.Description `json:"branding,omitzero"`
 	// HasReplay sends the page to /replay.
 	HasReplay bool `json:"has_replay,omitempty"`
 	// IsServerOnly is true if the subject has selected "Sharing: off, servers only" on any server's page.

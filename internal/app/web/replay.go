@@ -8,7 +8,7 @@ import (
 )
 
 func (site *serverSite) mountReplayPage(mux *http.ServeMux) {
-	mux.Handle("GET /replay", ServePage("replay.html", site.Deployment.GetServerURLs()))
+	mux.Handle("GET /replay", ServePage("replay.html", site.Deployment.GetServerURLs(), site.Deployment.EmbedOrigins...))
 	mux.Handle("OPTIONS /api/replay", httpapi.NoContentHandler)
 	mux.Handle("GET /api/replay", httpapi.AllowCrossOrigin(httpapi.HandlerFunc(site.serveReplay)))
 }
@@ -20,7 +20,7 @@ func (site *serverSite) serveReplay(writer http.ResponseWriter, request *http.Re
 		return err
 	}
 	response := newMeetingResponse(site.Deployment, claims, time.Now())
-	response.Name = title
+	response.Name, response.Branding = title, site.describeBranding(claims.Meeting, false)
 	response.Region, _ = site.findRegionName(request, claims) // The token's region can have been removed since.
 	httpapi.WriteJSON(writer, response)
 	return nil

@@ -2,10 +2,12 @@ package web
 
 import (
 	"cmp"
+	"errors"
 	"net/http"
 	"net/netip"
 	"time"
 
+	"example.com/meshrelay/internal/app/branding"
 	"example.com/meshrelay/internal/app/config"
 	"example.com/meshrelay/internal/app/console/statistics"
 	"example.com/meshrelay/internal/app/gateway"
@@ -34,6 +36,10 @@ type ServerSiteConfig struct {
 	FindGuestSigner auth.GuestSignerLookup
 	// HasSignIn makes the page offer sign-in to those without a valid link.
 	HasSignIn bool
+	// LinkURL is the base of the links that this server gives out.
+	LinkURL string
+	// DescribeBranding may be nil, and must be cheap.
+	DescribeBranding func(meeting string) branding.Description
 	// ServerOnlyDirectory stores who has selected "Sharing: off, servers only". It is created when needed.
 	ServerOnlyDirectory string
 	// GetControl returns the meeting's state, or nil while the server starts or drains. It must be cheap.
@@ -79,7 +85,7 @@ func MountServerSite(mux *http.ServeMux, siteConfig ServerSiteConfig) {
 	bundle.Mount(mux)
 	mountResendWorker(mux)
 	mountLinkWorker(mux, site.Deployment.GetServerURLs())
-	mux.Handle("GET /{$}", ServePage("attendee.html", site.Deployment.GetServerURLs()))
+	mux.Handle("GET /{$}", ServePage("attendee.html", site.Deployment.GetServerURLs(), site.Deployment.EmbedOrigins...))
 	mux.Handle("GET /interpreter", ServePage("interpreter.html", site.Deployment.GetServerURLs()))
 	mux.Handle("GET /speaker", ServePage("speaker.html", site.Deployment.GetServerURLs()))
 	mux.Handle("GET "+config.RehearsalPagePath, ServePage("rehearsal.html", site.Deployment.GetServerURLs()))
@@ -88,7 +94,9 @@ func MountServerSite(mux *http.ServeMux, siteConfig ServerSiteConfig) {
 	mux.Handle("OPTIONS /api/peer", httpapi.NoContentHandler)
 	mux.Handle("GET /api/peer", httpapi.AllowCrossOrigin(httpapi.HandlerFunc(site.servePeer)))
 	mux.HandleFunc("GET /api/options", func(writer http.ResponseWriter, _ *http.Request) {
-		httpapi.WriteJSON(writer, map[string]any{"has_sign_in": site.HasSignIn, "protocol_version": session.ProtocolVersion, "page_files": ListPageFiles()})
+		httpapi.WriteJSON(writer, map[string]any{
+			"has_sign_in": site.HasSignIn, "protocol_version": session.ProtocolVersion, "page_files": ListPageFiles(), "page_origins": site.Deployment.GetPageOrigins(),
+		})
 	})
 	mux.Handle("GET /api/ping", httpapi.NoContentHandler)
 	mux.Handle("GET /api/handshakes", httpapi.AllowCrossOrigin(http.HandlerFunc(site.serveHandshakeState)))
@@ -98,6 +106,7 @@ func MountServerSite(mux *http.ServeMux, siteConfig ServerSiteConfig) {
 	mux.Handle("GET "+httpapi.EventProbePath, httpapi.EventProbeHandler)
 	site.mountServerOnly(mux)
 	site.mountReplayPage(mux)
+	site.mountInvitations(mux)
 	site.Gateway.MountEgress(mux, "/whep", site.authorizeViewer)
 }
 
@@ -117,6 +126,9 @@ func (site *serverSite) authenticateRequest(request *http.Request, roles ...auth
 
 func (site *serverSite) serveMeeting(writer http.ResponseWriter, request *http.Request) error {
 	claims, err := site.authenticateRequest(request, auth.Attendee, auth.Speaker, auth.Interpreter, auth.Producer, auth.Captioner, auth.Moderator, auth.Operator, auth.Relay)
+	if problem, isProblem := errors.AsType[*httpapi.Problem](err); isProblem && problem.Extensions["meeting_title"] != nil {
+		problem.Extensions["branding"] = site.describeBranding(claims.Meeting, true) // The link is opened before its meeting.
+	}
 	if err != nil {
 		return err
 	}
@@ -130,12 +142,28 @@ func (site *serverSite) serveMeeting(writer http.ResponseWriter, request *http.R
 		response.HasReplay = snapshot.Schedule.HasReplay(time.Now(), meeting)
 		if err := httpapi.CheckRevocation(claims, snapshot); err != nil {
 			response.Refusal = err.Error()
+		} else {
+			response.Branding = site.describeBranding(snapshot.Meeting, snapshot.Phase == control.Waiting)
+		}
+		if snapshot.Phase == control.Waiting {
+			response.StartTime = meeting.StartTime
 		}
 	}
 	if response.Region, err = site.findRegionName(request, claims); err == nil {
 		httpapi.WriteJSON(writer, response)
 	}
 	return err
+}
+
+// describeBranding omits the waiting image unless isWaiting, so that no page downloads it beside the meeting's media.
+func (site *serverSite) describeBranding(meeting string, isWaiting bool) (description branding.Description) {
+	if site.DescribeBranding != nil {
+		description = site.DescribeBranding(meeting)
+	}
+	if !isWaiting {
+		description.WaitingImagePath = ""
+	}
+	return description
 }
 
 // findRegionName returns the region that claims or the subnet map name, or "".

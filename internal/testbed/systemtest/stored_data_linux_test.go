@@ -2,6 +2,9 @@ package systemtest_test
 
 import (
 	"bytes"
+	"errors"
+	"image"
+	"image/png"
 	"io/fs"
 	"net/http"
 	"os"
@@ -34,6 +37,8 @@ type storedKind struct {
 }
 
 const storedQuestion, storedCaption, storedSourceName = "Is this stored?", "automatic words", "studio-1"
+
+const storedColor = "#0a66c2"
 
 // storedSending begins the record that sends a question to the speakers.
 const storedSending = `k{"id":`
@@ -91,6 +96,10 @@ func listStoredKinds(t *testing.T, sealed ranges.Set, video []byte) []storedKind
 			return summary.Damage == nil && summary.MissingCount == 0 && bytes.Contains(data, []byte(storedQuestion)) && bytes.Contains(data, []byte(storedSending)) &&
 				bytes.Contains(data, []byte(storedCaption)) && bytes.Contains(data, []byte(storedSourceName))
 		}, "text/*"),
+		newKind("branding", textlog.GetFilePath(textlog.GetBrandingLogName("q1")), true, func(data []byte) bool {
+			summary, _ := textlog.SummarizeFile(data, "lab")
+			return summary.Damage == nil && summary.MissingCount == 0 && bytes.Contains(data, []byte(storedColor)) && bytes.Contains(data, []byte("IEND"))
+		}),
 		{name: "reports", patterns: []string{"reports/*"}, isDeleted: true, hasData: func(files fs.FS) bool {
 			return slices.ContainsFunc(storedKind{patterns: []string{"reports/q1*.report"}}.listFiles(files), func(path string) bool {
 				data, _ := fs.ReadFile(files, path) // An unreadable file has no attendee.
@@ -189,6 +198,10 @@ func TestEveryKindOfStoredDataPassesThroughEveryOperation(t *testing.T) {
 func storeEveryKind(t *testing.T, meeting *meeting, cluster *config.Cluster) []byte {
 	t.Helper()
 	producer, operatorLink := waitForMeeting(t, meeting, cluster, 0), meeting.issueLink(t, "operator", "olga")
+	logoPath := filepath.Join(t.TempDir(), "logo.png")
+	var logo bytes.Buffer
+	testutil.CheckNoError(t, errors.Join(png.Encode(&logo, image.NewGray(image.Rect(0, 0, 8, 8))), os.WriteFile(logoPath, logo.Bytes(), 0o600)))
+	runCommand(t, "", executable, "meeting", "brand", "q1", "--color", storedColor, "--logo", logoPath, operatorLink)
 	speaker := meeting.startSpeaker(t, nil)
 	testutil.WaitUntil(t, "the sound check is recorded", func() bool { return readServerMetric(t, cluster, 0, "meshrelay_recording_stored_bytes") > 10_000 })
 	speaker.sendTermination(t)

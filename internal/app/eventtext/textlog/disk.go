@@ -365,7 +365,7 @@ func (log *Log) removeFile() error {
 func (log *Log) unloadRecords() {
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
-	if !log.file.isDirty() && !log.file.hasWriter && !log.policy.IsDeleted {
+	if !log.file.isDirty() && !log.file.hasWriter && !log.policy.IsDeleted && log.pinCount.Load() == 0 {
 		log.records = nil
 	}
 }

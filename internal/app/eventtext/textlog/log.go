@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 )
 
 // The errors of AppendRecord that no retry resolves.
@@ -21,6 +22,8 @@ type Log struct {
 	meeting string
 	// diskMutex serializes the writes of the file. It is taken before mutex.
 	diskMutex sync.Mutex
+	// pinCount keeps the log loaded, and so its origin unchanged, while Store.SaveRecords waits.
+	pinCount atomic.Int32
 
 	mutex sync.Mutex
 	// records is nil while the log is not loaded. held describes it, and durable the file.

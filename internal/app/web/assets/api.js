@@ -40,8 +40,8 @@ function readLinkParameters() {
   if (fromLink) {
     tabStorage.clear();
     tabStorage.setItem("link", fromLink);
-    const language = new URLSearchParams(location.search).get("language");
-    history.replaceState(history.state, "", location.pathname + (language ? `?${new URLSearchParams({ language })}` : ""));
+    const query = new URLSearchParams([...new URLSearchParams(location.search)].filter(([name]) => name === "language" || name === "meeting")).toString();
+    history.replaceState(history.state, "", location.pathname + (query && `?${query}`));
   }
   return new URLSearchParams(tabStorage.getItem("link") ?? "");
 }

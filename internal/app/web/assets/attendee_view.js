@@ -55,19 +55,20 @@ const pendingName = "…";
  * Covers the stage with a message. An empty title uncovers it.
  * @param {string} title
  * @param {string} [detail]
- * @param {boolean} [isBusy]
+ * @param {"" | "busy" | "waiting"} [state] "busy" adds a spinner, and "waiting" the meeting's waiting image.
  */
-export function showSlate(title, detail = "", isBusy = false) {
+export function showSlate(title, detail = "", state = "") {
   setVisible("slate", title !== "");
   setText("slate-title", title);
   setText("slate-detail", detail);
-  setVisible("slate-spinner", isBusy);
+  setVisible("slate-spinner", state === "busy");
+  getElement("slate", HTMLElement).classList.toggle("is-waiting", state === "waiting");
 }
 
 /** Hides what belongs to a running meeting. That includes the control that leaves full screen. */
 function hideMeeting() {
   for (const id of ["footer", "start-sound", "notice", "banner", "caption-area", "caption-form", "audience-area", "invitation-area"]) setVisible(id, false);
-  if (document.fullscreenElement) document.exitFullscreen().catch(() => {}); // An earlier call is leaving it.
+  if (document.fullscreenElement?.id === "screen") document.exitFullscreen().catch(() => {}); // An earlier call is leaving it.
 }
 
 export function showEnd() {
@@ -173,13 +174,13 @@ export class AttendeeView {
       setPill("phase", phase ? translate("reconnecting") : translate("connecting"), "warning");
       const cause = navigator.onLine || !source.interruption ? `${source.interruption} ${this.#getNetworkHint()}`.trim() : translate("offline");
       // Media can outlast the event stream.
-      showSlate(hasSpeaker ? "" : translate(phase ? "reconnecting" : "connecting"), cause, true);
+      showSlate(hasSpeaker ? "" : translate(phase ? "reconnecting" : "connecting"), cause, "busy");
     } else if (phase === "waiting") {
       setPill("phase", translate("phase_waiting"), "neutral");
-      showSlate(translate("waiting"), translate("waiting_detail"));
+      showSlate(translate("waiting"), translate("waiting_detail"), "waiting");
     } else if (!source.player.isConnected) {
       setPill("phase", translate("connecting"), "warning");
-      showSlate(source.refusal ? translate("waiting_for_capacity") : translate("connecting"), source.refusal, true);
+      showSlate(source.refusal ? translate("waiting_for_capacity") : translate("connecting"), source.refusal, "busy");
     } else {
       setPill("phase", translate("phase_live"), "live");
       showSlate(hasSpeaker ? "" : source.player.notice || translate("waiting_for_speaker"));

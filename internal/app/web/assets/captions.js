@@ -3,7 +3,7 @@
 import { createElement, getElement } from "./dom.js";
 import { getCaptionLabel, getChosenLanguage, setChosenLanguage } from "./languages.js";
 import { liveText } from "./live_text.js";
-import { translate } from "./messages.js";
+import { pageLanguage, translate } from "./messages.js";
 import { setContent, syncChildren } from "./widgets.js";
 
 const renderIntervalMs = 50;
@@ -12,13 +12,14 @@ const shownCaptionCount = 2;
 /** @type {Map<number, string>} By speaker ID. A caption can outlast its speaker's time on stage. */
 export const captionSpeakerNames = new Map();
 
-export function showCaptions() {
+/** @param {boolean} [isUnattended] Without a choice, it selects the page's language, or else the first. */
+export function showCaptions(isUnattended = false) {
   const select = getElement("caption-language", HTMLSelectElement);
   const container = getElement("captions", HTMLElement);
   liveText.addEventListener("change", () => {
     const languages = /** @type {string[]} */ (liveText.getValue("languages") ?? []);
     if (languages.join() !== [...select.options].slice(1).map(({ value }) => value).join()) {
-      const chosen = getChosenLanguage("caption");
+      const chosen = getChosenLanguage("caption") || (isUnattended && (languages.find((tag) => tag.split("-")[0] === pageLanguage) ?? languages[0]));
       select.replaceChildren(new Option(translate("captions_off"), ""), ...languages.map((tag) => new Option("", tag, false, tag === chosen)));
       select.hidden = false;
     }

@@ -5,6 +5,7 @@ import { createOutbox, loadSubmissions } from "./audience_memory.js";
 import { bindButton, getElement, setText, setVisible } from "./dom.js";
 import { liveText } from "./live_text.js";
 import { translate } from "./messages.js";
+import { openUnframedPage } from "./portal.js";
 import { tabStorage } from "./storage.js";
 
 const originTimeoutMs = 2000;
@@ -27,7 +28,7 @@ async function openGuestLink(link) {
   const origin = (await isOriginAvailable()) ? "" : link.server_url;
   // The guest returns to the audience on that origin, which lacks their choice.
   if (origin) parameters.set("upload_limit", getElement("upload-limit", HTMLSelectElement).value);
-  location.assign(`${origin}/speaker#${parameters}`);
+  openUnframedPage(`${origin}/speaker#${parameters}`, (url) => location.assign(url));
 }
 
 /**

@@ -75,7 +75,9 @@ export function bindPageLanguage() {
     tabStorage.setItem(focusKey, "true");
     // The cookie applies to later visits and to the sign-in pages. The query also works where cookies are blocked.
     document.cookie = `meshrelay_language=${select.value}; Path=/; Max-Age=${cookieLifetimeSeconds}; SameSite=Lax`;
-    history.replaceState(history.state, "", `?language=${select.value}`);
+    const url = new URL(location.href);
+    url.searchParams.set("language", select.value);
+    history.replaceState(history.state, "", url);
     location.reload();
   });
 }

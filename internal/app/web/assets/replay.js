@@ -1,6 +1,7 @@
 // The replay page. It plays from a server of the nearest region, and moves to another when that fails.
 
 import { formatError, getJSON, isPermanentError, registerLinkWorker, RequestError, retry, sendRequest, sleep, token } from "./api.js";
+import { showBranding } from "./branding.js";
 import { setText } from "./dom.js";
 import { bindPageLanguage } from "./languages.js";
 import { watchLinkExpiry } from "./link_expiry.js";
@@ -87,11 +88,13 @@ async function playReplay(player, serverURLs) {
 
 /** @param {ReplayPlayer} player */
 async function startPage(player) {
+  if (!token && window !== top) return location.replace(`/${location.search}`); // That page has the sign-in, and leads back here.
   if (!token) throw new Error("open the personal link from your invitation, or sign in again");
   /** @type {import("./attendee.js").Meeting} */
   const meeting = await retry(() => getJSON("/api/replay"), (error) => setText("notice", formatError(error)));
   document.title = translate("replay_title", { title: meeting.name });
   setText("title", meeting.name);
+  showBranding(meeting.branding);
   registerLinkWorker();
   void watchLinkExpiry(meeting, () => getJSON("/api/replay")); // The next check of the source ends the playback.
   const region = await selectRegion(meeting.regions, meeting.region, true);

@@ -1,13 +1,16 @@
 package browsertest
 
 import (
+	"net/http"
 	"strings"
 	"testing"
 
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 
+	"example.com/meshrelay/internal/app/console"
 	"example.com/meshrelay/internal/testbed/demo/localcluster"
+	"example.com/meshrelay/internal/testbed/testutil"
 )
 
 func TestAttendeePageFollowsTheBrowserLanguageAndItsSelector(t *testing.T) {
@@ -45,4 +48,22 @@ func TestAttendeePageFollowsTheBrowserLanguageAndItsSelector(t *testing.T) {
 		opened.saveScreenshot("language-" + language)
 		opened.checkTrue(`location.search === "?language=` + language + `"`)
 	}
+}
+
+func TestChosenLanguagesCarryOverToTheReplayOnAnotherOrigin(t *testing.T) {
+	t.Parallel()
+	cluster := recordTwoTurns(t)
+	testutil.CheckNoError(t, newProducerClient(t, cluster).Call(t.Context(), http.MethodPost, "console/replays/all-hands", console.ReplayRequest{}, &struct{}{}))
+	viewer := startBrowser(t).openPage(cluster.Deployment.GetServerURLs()[1] + "/?language=es")
+	viewer.waitForText("#slate", "Abra el enlace")
+	replayURL, fragment, _ := strings.Cut(strings.Replace(issueLink(t, cluster, viewerClaims), "/#", "/replay#", 1), "#")
+	waitUntil(t, func() error {
+		return newProducerClient(t, cluster).Call(t.Context(), http.MethodGet, "replay/playback", nil, &struct{}{})
+	})
+	viewer.run(loadURL(getValue[string](viewer, `import("/assets/languages.js").then(({formatPageLink, setChosenLanguage}) => {
+		setChosenLanguage("caption", "de");
+		return formatPageLink("`+replayURL+`", new URLSearchParams("`+fragment+`"));
+	})`)))
+	viewer.waitForText("#chapter-title", "Capítulos")
+	viewer.waitForTrue(`captions.selectedOptions[0].text === "Subtítulos: Deutsch" && video.textTracks[0].mode === "showing"`)
 }

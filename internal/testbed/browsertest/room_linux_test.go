@@ -36,7 +36,7 @@ func TestRoomDisplayShowsOnlyPictureCaptionsAndCodeAndRecoversByItself(t *testin
 	var reply struct{ ID string }
 	callAPI := func(method, path string, body any) {
 		t.Helper()
-		testutil.CheckNoError(t, producer.Call(t.Context(), method, path, body, &reply))
+		waitUntil(t, func() error { return producer.Call(t.Context(), method, path, body, &reply) }) // A server that has stalled asks for a repetition.
 	}
 	callAPI(http.MethodPost, "console/audience", eventtext.SettingsRequest{AcceptsQuestions: true})
 	callAPI(http.MethodPost, "console/polls", eventtext.PollRequest{Text: "Which floor?", Options: []string{"1", "2"}, Nonce: "0123456789abcdef"})

@@ -1,11 +1,17 @@
 package attendee
 
 import (
+	"time"
+
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/protocol/deployment"
 	"example.com/meshrelay/internal/protocol/store"
 	"example.com/meshrelay/internal/protocol/wire"
 )
+
+// maxUnservedDuration is how long after its primary's last Status an attendee plays what the other region signs. That region can lack
+// an off-air command of the primary's. It is the 10 s within which a removal reaches an attendee, less a delayed Status and a manifest.
+const maxUnservedDuration = 9500 * time.Millisecond
 
 // signerFilter rejects the manifests that a server has signed while it lacked an off-air command of the attendee's own server.
 // It outlasts a change of the primary, whose first Status is a round trip away.
@@ -31,6 +37,18 @@ func (filter *signerFilter) rejectsManifest(signer uint8, start clock.Instant) b
 	return filter.uninformedServers.Contains(signer) || filter.informedServers.Contains(signer) && start < filter.informedTime
 }
 
+// primaryStatus is the sender and the arrival of the last Status of a primary. It outlasts a change of the timeline.
+type primaryStatus struct {
+	server uint8
+	// time is 0 before the first.
+	time clock.Instant
+}
+
+// excludesManifest applies maxUnservedDuration to the arguments of rejectsManifest.
+func (last primaryStatus) excludesManifest(signer uint8, start clock.Instant) bool {
+	return last.time != 0 && start.Sub(last.time) > maxUnservedDuration && deployment.IsFallbackServer(signer) != deployment.IsFallbackServer(last.server)
+}
+
 // handleUninformedServers follows the primary. Until that has answered, the backup can add servers.
 func (attendee *Attendee) handleUninformedServers(link *serverLink, message wire.UninformedServers) {
 	connection, servers := &attendee.connection, deployment.ServerSet(message)
@@ -52,7 +70,12 @@ func (handler eventHandler) AcceptsManifest(signer uint8, start clock.Instant) b
 	if !link.isEstablished() {
 		link = connection.backup
 	}
-	if !connection.signers.rejectsManifest(signer, start) || !link.isEstablished() || link.cell.Server == signer {
+	switch {
+	case link.isEstablished() && link.cell.Server == signer:
+		return true
+	case connection.primaryStatus.excludesManifest(signer, start):
+		return false
+	case !connection.signers.rejectsManifest(signer, start) || !link.isEstablished():
 		return true
 	}
 	return connection.suspectSince != 0 && handler.now.Sub(max(connection.lastContact, link.supplier.Link.LastReceive)) >= failoverDelay

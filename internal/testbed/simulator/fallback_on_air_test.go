@@ -7,7 +7,6 @@ import (
 
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/testbed/checker"
-	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/plan"
 	"example.com/meshrelay/internal/testbed/simulator"
 )
@@ -96,14 +95,7 @@ func TestAttendeesWithSilentServersHaveAnotherWithinTenSeconds(t *testing.T) {
 }
 
 func TestAttendeesWithoutAnyServerPlayNoMutedAudioAfterTenSeconds(t *testing.T) {
-	t.Parallel()
-	bug := knownbug.ExpectFailure(t, "n-outage11", `^attendees played (\d+) muted frames,`).WithMaximum(600)
-	result := simulateMuteAtSilentServers(t, "seed: 1\nbrowser_share: 0%\n", false)
-	frameCount := result.Violations[checker.OffAirPlayed.String()]
-	if result.CountViolations() != frameCount {
-		t.Errorf("the violations are %v, expected no others than %v", result.Violations, checker.OffAirPlayed)
-	}
-	if frameCount > 0 {
-		bug.Errorf("attendees played %d muted frames, expected 0", frameCount)
-	}
+	runForClientsAndSeeds(t, 1, func(t *testing.T, settings string) {
+		checkNoViolations(t, simulateMuteAtSilentServers(t, settings, false))
+	})
 }

@@ -18,3 +18,16 @@ A tester (a model) of that change restored one server and started the others emp
 
 **Later.** [Closing records](../decisions/closing-records.md) reveal the lost turn if any log has that time on air, or that computer connects again (`TestSpeakersRecordRevealsTheTurnOfARegionThatStartedEmpty`).
 In the marked test the region also loses the command, and the speaker returns with an empty disk. No byte that survives differs from a meeting without that turn, so it cannot pass.
+
+**That proof was wrong.** It compared the meeting with one without that turn, and the right comparison is with a region that was down. The control log has the process that issued each command, and the other regions' notes have the
+processes that they compared logs with. If the region has no note of such a start, and none from before it, then it has lost all its disks, and the export exits with 3. A lost start that was in contact after the end does not count,
+since the others have its seal. The rule needs no mark from a restore, so it also applies where one came too late; those two variants have no test.
+
+- A first version used only the notes. The test kills the witnesses within their second of buffering, so the commands are needed too.
+- One lost start without a command is no evidence, since a process can end before its first note.
+
+**Tests.** The marked test passes. `TestExportIsUnverifiedOnlyIfARegionLostAllDisksBeforeItLearnedOfTheEnd` has both directions.
+
+**Cost.** Such a meeting stays unverified, also if the region had recorded nothing, like one after a restore. A region's own backup does not check this.
+
+**What has no fix.** A region that no other has heard since the meeting's first note. With its disks gone, every byte equals that of a region that was down.

@@ -42,8 +42,18 @@ func (archive *Archive) GetRevisions(source history.Source) []recording.Revision
 // BuildReport follows ReadChunks, and replaces its report by one that applies rule to the speakers' closing records.
 func (archive *Archive) BuildReport(rule *history.Rule) Report {
 	report := archive.buildReport(rule)
+	archive.reportEmptiedRegions(&report, rule)
 	archive.reportSpeakers(&report, rule)
 	return report
+}
+
+// reportEmptiedRegions reports the regions that have signed the seal on empty disks.
+func (archive *Archive) reportEmptiedRegions(report *Report, rule *history.Rule) {
+	for index, region := range archive.GetRegions() {
+		if archive.seal.HasRegion(region.Name) && rule.HasLostAllDisks(index) {
+			report.AddProblem(Unverified, "region %s lost all its disks during the meeting, and can have recorded media and text that no other region knows of", region.Name)
+		}
+	}
 }
 
 // reportSpeakers omits the gaps of a meeting that is neither ended nor sealed, whose speakers are expected to be on air.

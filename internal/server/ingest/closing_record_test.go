@@ -177,7 +177,9 @@ func TestSpeakersRecordRevealsTheTurnOfARegionThatStartedEmpty(t *testing.T) {
 	publisher.startIdleProgram(resendTime)
 	cluster.command(0, endMeeting, 5*time.Second)
 	cluster.traffic.publishedBytes[1] = cluster.traffic.publishedBytes[0] // Each region has forwarded the speaker.
-	cluster.checkGaps(history.LostChunks)
+	result := cluster.exportBackups(cluster.takeBackups())
+	result.checkStatus(archive.Unverified, "of meeting all-hands lost unsent media in a crash or with its spool")
+	result.checkStatus(archive.Unverified, emptiedRegionProblem)
 }
 
 func TestRecordIsRewrittenOnlyWhileMediaStaysUnsaved(t *testing.T) {

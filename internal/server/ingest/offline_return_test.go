@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/app/archive"
+	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/recording/history"
 	"example.com/meshrelay/internal/testbed/knownbug"
@@ -34,6 +35,21 @@ func TestExportWaitsForASpeakerWhoLeftOnAir(t *testing.T) {
 			}
 		})
 	}
+}
+
+// In a meeting that starts live, that command changes nothing else.
+func TestExportWaitsForASpeakerWhoNeverConnectedIfACommandNamesThem(t *testing.T) {
+	cluster := newCluster(t, getSingleRegionConfig(2))
+	publisher := cluster.speakers[1]
+	publisher.setOffline(true)
+	cluster.startSpeakers()
+	startTime := cluster.command(0, control.Action{Kind: control.MoveOnStage, Subject: "speaker-1"}, 3*time.Second)
+	endTime := cluster.command(0, endMeeting, 3*time.Second)
+	cluster.exportBackups(cluster.takeBackups()).checkStatus(archive.Unverified, `speaker "speaker-1" was on air`)
+	publisher.setOffline(false)
+	cluster.RunFor(2 * resendTime)
+	result := cluster.exportAll()
+	result.checkFrames(result.speakers, "the export", startTime+time.Second, endTime-time.Second, media.Audio)
 }
 
 // In both cases no server has a packet of the program that publishes, and no record names it.

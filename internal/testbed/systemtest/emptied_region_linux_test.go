@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/protocol/control"
-	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
@@ -37,5 +36,5 @@ func TestExportIsNotCompleteWithoutTheTurnOfARegionThatStartedEmpty(t *testing.T
 	recordClips(t, meeting, cluster, waitForMeeting(t, meeting, cluster, 0), time.Second)
 	submitActions(t, producer, control.Action{Kind: control.EndMeeting})
 	startProcess(t, nil, "recording", "export", issueLink(t, meeting.directory, "operator", "olga"), "--no-mp4", "--out", t.TempDir()).
-		expectExit(knownbug.ExpectFailure(t, "n-restore21", `is 0, expected 3`), 3, "")
+		expectExit(t, 3, "region far lost all its disks")
 }

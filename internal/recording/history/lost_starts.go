@@ -1,0 +1,67 @@
+package history
+
+import (
+	"slices"
+
+	"example.com/meshrelay/internal/base/clock"
+	"example.com/meshrelay/internal/protocol/control"
+	"example.com/meshrelay/internal/protocol/deployment"
+)
+
+// lostStarts has the starts of one region's servers that the control log or another region names, and no note of that region does.
+type lostStarts struct {
+	// lastTimes has the latest known time of each on its own clock.
+	lastTimes map[ClockID]clock.Instant
+	servers   deployment.ServerSet
+	// hasIssuer is true if one of them has issued a command.
+	hasIssuer bool
+}
+
+func (rule *Rule) findLostStarts(region int, survivors []*observer) lostStarts {
+	lost, isKnown := lostStarts{lastTimes: map[ClockID]clock.Instant{}}, map[ClockID]bool{}
+	for _, author := range survivors {
+		isKnown[author.clock] = true
+		for _, reading := range author.readings {
+			isKnown[reading.Clock] = true
+		}
+	}
+	addStart := func(server deployment.ServerID, id ClockID, instant clock.Instant) (isLost bool) {
+		if isLost = int(server.Region) == region && !isKnown[id]; isLost {
+			lost.lastTimes[id] = max(lost.lastTimes[id], instant)
+			lost.servers.Add(server.Index)
+		}
+		return isLost
+	}
+	for _, author := range rule.collector.observers {
+		for id, match := range author.matches {
+			addStart(match.server, id, match.time)
+		}
+	}
+	for _, entry := range rule.entries {
+		if !entry.IsVersion1 && addStart(entry.Stamp.Server, GetServerClock(entry.Stamp.Incarnation), entry.Stamp.Time) {
+			lost.hasIssuer = true
+		}
+	}
+	return lost
+}
+
+// HasLostAllDisks reports whether region ran the meeting on disks that it lost before it learned of the end. Its seal says nothing
+// of that time. One start can have ended before its first note, so the evidence must be a command, or starts of two servers.
+func (rule *Rule) HasLostAllDisks(region int) bool {
+	survivors := slices.DeleteFunc(rule.collector.getObservers(0), func(author *observer) bool { return !author.hasClock || author.region != region })
+	lost := rule.findLostStarts(region, survivors)
+	endIndex := slices.IndexFunc(rule.entries, func(entry control.Entry) bool { return entry.Kind == control.EndMeeting && !entry.IsVersion1 })
+	if endIndex < 0 || len(survivors) == 0 || !lost.hasIssuer && lost.servers.CountServers() < 2 {
+		return false
+	}
+	stamp := rule.entries[endIndex].Stamp
+	end := rule.graph.placeEvent(GetServerClock(stamp.Incarnation), stamp.Time)
+	for id, lastTime := range lost.lastTimes {
+		last := rule.graph.placeEvent(id, lastTime)
+		hasEarlierNotes := slices.ContainsFunc(survivors, func(author *observer) bool { return last.getInterval(author.clock).earliest >= author.startTime })
+		if hasEarlierNotes || lastTime >= end.getInterval(id).latest {
+			return false // A disk has outlasted that start, or the other regions have had its seal.
+		}
+	}
+	return true
+}

@@ -45,7 +45,7 @@ func (speaker *Speaker) PublishFrame(now clock.Instant, frame media.Frame) error
 		return fmt.Errorf("publish frame: kind is %d, expected below %d", uint8(frame.Kind), media.KindCount)
 	case state == Superseded:
 		return ErrSuperseded
-	case state == Refused:
+	case state == Refused || speaker.expiryState == expiredSaving:
 		return ErrNotConnected
 	case speaker.language != media.OriginalLanguage && frame.Kind != media.Audio:
 		return nil // An interpreter's encoder may send a picture, which nobody sees.

@@ -118,6 +118,9 @@ type Speaker struct {
 	isMonitor bool
 	// isGuest is true for the token of an invitation.
 	isGuest bool
+	// expiry is that of the token, or zero if that is unreadable.
+	expiry      time.Time
+	expiryState expiryState
 
 	// epoch is 0 until epochTime, which the first feedback sets. originTime has the timestamp 0.
 	epoch                 media.Epoch
@@ -141,6 +144,8 @@ type Speaker struct {
 	refusalReason        string
 	// unconvertedTime is the last value of SetUnconvertedTime.
 	unconvertedTime clock.Instant
+	// revisedDuration is the highest media.SourceRevision.TotalDuration that the spool has got.
+	revisedDuration time.Duration
 	// encoderWarnings is the last value of SetEncoderWarnings.
 	encoderWarnings media.Warnings
 	// withheldTime is when a repetition of main video was last marked only for the age of its content.
@@ -161,7 +166,7 @@ func New(now clock.Instant, env node.Environment, config Config) *Speaker {
 	speaker := &Speaker{env: env, config: config, id: claims.Speaker, originTime: now.Add(-maxCaptureAge), nextTickTime: now, sender: newSender(now), monitor: monitor{player: config.Player}}
 	speaker.isIdle, speaker.isMonitor = config.IsIdle, claims.Role == auth.Producer
 	speaker.language = claims.Language
-	speaker.isGuest, speaker.unconvertedTime = auth.IsGuestSubject(claims.Subject), clock.Never
+	speaker.isGuest, speaker.expiry, speaker.unconvertedTime = auth.IsGuestSubject(claims.Subject), claims.Expiry, clock.Never
 	for _, player := range config.ThumbnailPlayers {
 		speaker.thumbnails = append(speaker.thumbnails, monitor{player: player})
 	}
@@ -218,6 +223,7 @@ func (speaker *Speaker) HandleTimeout(now clock.Instant) {
 		speaker.updateNarrowUplink(now)
 		speaker.updateShedding(now)
 		speaker.updateLinks(now)
+		speaker.updateExpiry(now)
 		speaker.limitHeldFrames(now)
 		speaker.writeHeldFrames(now)
 		speaker.updateEpochLinks(now)

@@ -103,6 +103,7 @@ func (speaker *Speaker) updateStage(now clock.Instant, latest *speakerwire.Feedb
 	stage := &speaker.stage
 	speaker.dropLostRestrictions(now)
 	state := stage.restrictions.restrictState(latest)
+	state.IsOnStage = state.IsOnStage && speaker.expiryState == linkValid
 	if isLive && state.Phase == control.Waiting {
 		state.Phase = control.Live
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/base/clock"
+	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/protocol/wire/speakerwire"
@@ -28,6 +29,7 @@ const (
 	// Reconnecting means that every server is silent. Frames are spooled for the recording.
 	Reconnecting
 	// Refused means that two servers rejected the token, or one reported a removal, and none is connected.
+	// It also follows the expiry of the token, once everything is saved.
 	Refused
 	// Superseded means that another program has the speaker ID, until a new source connects to this one.
 	Superseded
@@ -91,6 +93,8 @@ type Status struct {
 
 func (speaker *Speaker) getState() State {
 	switch {
+	case speaker.expiryState == expiredRefused:
+		return Refused
 	case speaker.isSuperseded, speaker.isStandingBy() && speaker.forwarder != nil && speaker.feedback.IsHighestEpochRunning &&
 		speaker.feedback.HighestEpoch != speaker.steppedEpoch && !speaker.feedback.HighestEpoch.IsOffline(): // An offline epoch supersedes no program, and can be the standbyEpoch of this one.
 		return Superseded
@@ -170,6 +174,9 @@ func (speaker *Speaker) getRecordingStatus(now clock.Instant) spool.Status {
 func (speaker *Speaker) GetStatus(now clock.Instant) Status {
 	status, stage := speaker.status, speaker.stage.state
 	status.State, status.RefusalReason, status.Epoch = speaker.getState(), speaker.refusalReason, speaker.epoch
+	if speaker.expiryState == expiredRefused {
+		status.RefusalReason = auth.ErrExpired.Error()
+	}
 	status.Phase, status.IsOnStage, status.IsMuted, status.ActiveSpeaker = stage.Phase, stage.IsOnStage, stage.IsMuted, speaker.feedback.ActiveSpeaker
 	status.IsActive, status.IsActiveHeld, status.HasThumbnail = status.ActiveSpeaker == speaker.id, speaker.feedback.IsActiveHeld, speaker.feedback.HasThumbnail
 	if !speaker.hasView {

@@ -22,4 +22,14 @@ A cell closes an attendee's session at the expiry. The first idea was the standi
 and one server's wrong clock would end the meeting for its attendees. After a closed session, two servers must refuse the handshake, and they give the true reason.
 
 The servers keep a speaker's session, because it may carry unsaved media. The speaker's page ends its capture 5 s early, waits until all is saved, and reloads into the refusal.
-An encoder that publishes through the agent therefore goes on after the expiry, until the agent's next handshake.
+An encoder that published through the agent therefore went on after the expiry, until the agent's next handshake (n-expiry1).
+
+Now a server takes only the recording from an expired session, and sends it no other speaker. It also reports that it drains, so a speaker leaves a single server whose clock is wrong.
+Once two servers' clocks show the expiry, the speaker counts as backstage, takes the on-air frames that its encoder has delayed, saves them, and ends with the servers' text for an expired token.
+
+| Rejected | Why |
+| --- | --- |
+| Closing the session, as for an attendee | Unsaved media would need a new link. |
+| Reporting the meeting's end, as to a guest | That closes the person's last record for good, although they can return with a new link. As it is, the expiry is a departure on air, and the export exits with 3. |
+
+**Tests.** `TestSpeakerGoesOffAirAtTheExpiryAndIsRefusedOnceAllIsSaved`, `TestServerNeitherAirsNorFeedsASpeakerWhoseLinkHasExpired` and `TestOneServersWrongClockTakesNoSpeakerOffAir`.

@@ -67,8 +67,10 @@ type connection struct {
 	gate               livechunk.Gate
 	nextEpochCheckTime clock.Instant
 	cues               []pendingCue
-	// isReturned is true for a guest who may only send the rest of their turn.
+	// isReturned is true for a guest who may only send the rest of their turn, and for anybody with isExpired.
 	isReturned bool
+	// isExpired is true once the token has expired. The session then carries only the recording.
+	isExpired bool
 }
 
 func (machine *Machine) acceptSpeaker(token string) (any, error) {
@@ -146,7 +148,8 @@ func (machine *Machine) updateConnections(now clock.Instant) {
 		return true
 	})
 	for _, speaker := range machine.connections {
-		speaker.isReturned = machine.hasTurnEnded(speaker.claims)
+		speaker.isExpired = !machine.env.GetWallTime().Before(speaker.claims.Expiry)
+		speaker.isReturned = speaker.isExpired || machine.hasTurnEnded(speaker.claims)
 		if speaker.unreportedPacketCount > 0 {
 			machine.sendFeedback(now, speaker)
 		}
@@ -197,6 +200,8 @@ func (machine *Machine) handleSpeakerChunk(now clock.Instant, speaker *connectio
 	case chunk.Header.Language != speaker.claims.Language || speaker.isInterpreter() && chunk.Stream.Kind != media.Audio:
 		return fmt.Errorf("chunk is %v in the language %q, expected the token's language %q and only audio from an interpreter",
 			chunk.Stream.Kind, chunk.Header.Language, speaker.claims.Language)
+	case speaker.isExpired:
+		return nil
 	case speaker.limits[chunk.Stream.Kind].ConsumeBytes(now, len(chunk.Body)):
 		if chunk.Stream.Kind == media.Audio && backbone.IsPrompt(now.Sub(chunk.CaptureTime)) {
 			machine.notePromptAudio(now, speaker)
@@ -305,7 +310,7 @@ func (machine *Machine) sendFeedback(now clock.Instant, speaker *connection) {
 	machine.noteRecordedEpoch(now, speaker)
 	feedback := speakerwire.Feedback{
 		Receipts: speaker.receipts, SendTime: now, UnixNanoseconds: machine.env.GetWallTime().UnixNano(), ActiveSpeaker: machine.layout.GetActiveSpeaker(),
-		ReachableRegionCount: uint8(machine.links.GetReachableRegionCount(now)), IsDraining: machine.isDraining,
+		ReachableRegionCount: uint8(machine.links.GetReachableRegionCount(now)), IsDraining: machine.isDraining || speaker.isExpired,
 		Stage: machine.getConnectionState(speaker), ControlVersion: machine.snapshot.Version,
 		IsActiveHeld: machine.layout.IsActiveHeld(), HasThumbnail: machine.layout.HasThumbnail(id), IsRemoved: machine.snapshot.IsRemoved(speaker.claims.Subject),
 	}

@@ -47,12 +47,10 @@ const (
 const (
 	// maxClosingRangeCount bounds ClosingRecord.Chunks, so that two records fit MaxClosingBytes.
 	maxClosingRangeCount = 12
-	// MaxRevisionDuration bounds Revision.Duration to three encoded bytes, about 200 s.
-	MaxRevisionDuration = 1<<21 - 1
 	// revisionFactor is the unit of the count of revisions in the field that counts the ranges.
 	revisionFactor = 16
 	// MaxClosingBytes bounds the encoding of the records in one message.
-	MaxClosingBytes = 400
+	MaxClosingBytes = 500
 )
 
 // ClosingRecord is a program's statement of the on-air media of one epoch. The program keeps it on its disk, and each later start
@@ -70,28 +68,8 @@ type ClosingRecord struct {
 	StartTimestamp, EndTimestamp uint32
 	// Chunks has every chunk up to EndTimestamp that is marked as on air. Of many periods, it also has those between the oldest.
 	Chunks ranges.Set
-	// Revisions has the oldest first, and ends with its unused elements, which are zero.
-	Revisions [2]Revision
-}
-
-// Revision is a media.SourceRevision in the epoch's timestamps. End is exclusive.
-type Revision struct{ First, End, Duration uint32 }
-
-// AddRevision adds revision, or merges it with that of the same source, and reports whether record has changed.
-// It merges the two older revisions to make room.
-func (record *ClosingRecord) AddRevision(revision Revision) (hasChanged bool) {
-	mergeRevisions := func(left, right Revision) Revision {
-		return Revision{First: min(left.First, right.First), End: max(left.End, right.End), Duration: max(left.Duration, right.Duration)}
-	}
-	previous, revisions := record.Revisions, record.Revisions[:]
-	if index := slices.IndexFunc(revisions, func(kept Revision) bool { return kept.Duration > 0 && kept.First == revision.First }); index >= 0 {
-		revisions[index] = mergeRevisions(revisions[index], revision)
-	} else if index = slices.Index(revisions, Revision{}); index >= 0 {
-		revisions[index] = revision
-	} else {
-		record.Revisions = [...]Revision{mergeRevisions(revisions[0], revisions[1]), revision}
-	}
-	return record.Revisions != previous
+	// Revisions corrects the source times of an encoder's frames.
+	Revisions Revisions
 }
 
 // IsClosed reports whether the epoch has no on-air chunk beyond Chunks, as far as its disk shows. A record that only the servers have can

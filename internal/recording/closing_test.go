@@ -26,11 +26,8 @@ func TestRecordOfManyPeriodsListsEveryChunkAndFitsHalfAMessage(t *testing.T) {
 			t.Fatalf("the record has %v, expected chunk %d too", record.Chunks, index)
 		}
 	}
-	for index := range uint32(3) {
-		record.AddRevision(recording.Revision{First: 1<<31 + 10*index, End: 1<<31 + 10*index + 5, Duration: recording.MaxRevisionDuration - index})
-	}
-	if expected := (recording.Revision{First: 1 << 31, End: 1<<31 + 15, Duration: recording.MaxRevisionDuration}); record.Revisions[0] != expected {
-		t.Errorf("the revisions are %v, expected %v first", record.Revisions, expected)
+	for index := range uint32(300) {
+		record.Revisions.AddRevision(recording.Revision{First: 1<<31 + 10*index, End: 1<<31 + 10*index + 5, Duration: recording.MaxRevisionDuration - index})
 	}
 	encoded := recording.AppendClosingRecords(nil, []recording.ClosingRecord{record, record})
 	reader := binenc.NewReader(encoded)

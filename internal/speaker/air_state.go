@@ -26,6 +26,18 @@ func (speaker *Speaker) getTimestamp(instant clock.Instant) uint32 {
 	return uint32(max(instant.Sub(speaker.originTime), 0) / media.TimestampUnit)
 }
 
+// recordRevision adds revision, which can be nil, to the closing record unless an earlier frame has brought it.
+func (speaker *Speaker) recordRevision(revision *media.SourceRevision) {
+	if revision == nil || revision.TotalDuration <= speaker.revisedDuration {
+		return
+	}
+	speaker.spool.AddRevision(recording.Revision{
+		First: speaker.getTimestamp(revision.StartTime), End: speaker.getTimestamp(revision.EndTime) + 1,
+		Duration: uint32(min((revision.TotalDuration-speaker.revisedDuration)/media.TimestampUnit+1, recording.MaxRevisionDuration)),
+	})
+	speaker.revisedDuration = revision.TotalDuration
+}
+
 // getAirState tells whether a frame that has yet to reach the spool can be on air.
 func (speaker *Speaker) getAirState() recording.AirState {
 	switch state := speaker.stage.state; {

@@ -7,7 +7,6 @@ import (
 
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/protocol/media"
-	"example.com/meshrelay/internal/recording"
 )
 
 const (
@@ -170,12 +169,7 @@ func (speaker *Speaker) numberFrame(now clock.Instant, frame splitFrame, isLive 
 		for _, chunk := range chunks {
 			speaker.spool.AddChunk(now, chunk, getUndelayedTime(&frame.Frame))
 		}
-	}
-	if revision := frame.Revision; revision != nil {
-		speaker.spool.AddRevision(recording.Revision{
-			First: speaker.getTimestamp(revision.StartTime), End: speaker.getTimestamp(revision.EndTime) + 1,
-			Duration: uint32(min(revision.Duration/media.TimestampUnit, recording.MaxRevisionDuration)),
-		})
+		speaker.recordRevision(frame.Revision)
 	}
 	speaker.scheduleFrame(now, frame.Kind, numberedFrame{
 		chunks: chunks, sourceTime: frame.GetSourceTime(), liveTime: frame.GetLiveTime(), mark: mark, isLive: isLive && !frame.isLimited, isKey: frame.IsKey,

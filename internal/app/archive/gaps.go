@@ -31,12 +31,12 @@ func (archive *Archive) isOver(report *Report) bool {
 }
 
 // GetRevisions follows ReadChunks, and returns the revisions in the closing record of source.
-func (archive *Archive) GetRevisions(source history.Source) []recording.Revision {
+func (archive *Archive) GetRevisions(source history.Source) recording.Revisions {
 	records := archive.extent.GetClosingRecords()
 	if index, isFound := records.FindRecord(source.Speaker, source.Epoch); isFound {
-		return records[index].Revisions[:]
+		return records[index].Revisions
 	}
-	return nil
+	return recording.Revisions{}
 }
 
 // BuildReport follows ReadChunks, and replaces its report by one that applies rule to the speakers' closing records.

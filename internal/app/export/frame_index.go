@@ -28,6 +28,8 @@ type Frame struct {
 	// milliseconds is the programme time.
 	milliseconds uint32
 	ChunkCount   uint16
+	// beforeOriginMilliseconds is how long before the timestamp 0 its oldest content can have been captured.
+	beforeOriginMilliseconds uint16
 	// durationMilliseconds is 0 for video.
 	durationMilliseconds, level                   uint8
 	IsKey, isPresenting, isPartial, isInterleaved bool
@@ -144,6 +146,7 @@ func (index frameIndex) addChunk(chunk media.Chunk) {
 		sourceTimestamp: header.GetSourceTimestamp(), sourceSpan: header.SourceSpan, isInterleaved: header.IsInterleaved,
 		level: header.Level, IsKey: header.IsKey, mark: header.Mark, repeat: header.Repeat, isPresenting: header.IsPresenting, isPartial: header.IsPartial,
 	}
+	added.addTimeBeforeOrigin(header.SourceAge - min(header.SourceAge, header.GetLiveTimestamp()))
 	if chunk.Stream.Kind == media.Audio {
 		duration := silenceDuration
 		if header.Codec == media.Opus {

@@ -27,19 +27,23 @@ func (frame Frame) getCaptureRange(stream media.StreamID) ranges.Range {
 }
 
 // applyRevisions lowers the earliest capture times. The latest ones stay, since an undeclared file arrives like a queue.
-func (source *indexedSource) applyRevisions(revisions []recording.Revision) {
+func (source *indexedSource) applyRevisions(revisions recording.Revisions) {
 	for _, stream := range source.streams {
 		for index := range stream.frames {
-			frame, duration := &stream.frames[index], uint32(0)
-			for _, revision := range revisions {
-				// The encoding of a source age rounds it up.
-				if frame.sourceTimestamp+1 >= revision.First && frame.sourceTimestamp < revision.End {
-					duration = max(duration, min(revision.Duration, frame.sourceTimestamp))
-				}
-			}
-			frame.sourceTimestamp, frame.sourceSpan = frame.sourceTimestamp-duration, frame.sourceSpan+duration
+			stream.frames[index].lowerSourceTime(revisions.SumDurations(stream.frames[index].sourceTimestamp))
 		}
 	}
+}
+
+// lowerSourceTime extends the span of frame backward by duration, which is in media.TimestampUnit.
+func (frame *Frame) lowerSourceTime(duration uint32) {
+	lowered := min(duration, frame.sourceTimestamp)
+	frame.sourceTimestamp, frame.sourceSpan = frame.sourceTimestamp-lowered, frame.sourceSpan+lowered
+	frame.addTimeBeforeOrigin(duration - lowered)
+}
+
+func (frame *Frame) addTimeBeforeOrigin(duration uint32) {
+	frame.beforeOriginMilliseconds = uint16(min(int64(frame.beforeOriginMilliseconds)+getTimestampDuration(duration).Milliseconds(), math.MaxUint16))
 }
 
 func findLatePeriods(source *indexedSource, rule *history.SourceRule) latePeriods {

@@ -101,7 +101,8 @@ func (frame Frame) judgeContent(kind media.Kind, rule *history.SourceRule) histo
 	timestamp := frame.getContentTimestamp()
 	// The frame must have been on air at every time at which it can have been captured.
 	span := max(getTimestampDuration(frame.sourceSpan)-getTimestampDuration(timestamp-frame.sourceTimestamp), 0)
-	return max(rule.JudgeFrame(kind, timestamp, span+frame.getDuration()), rule.JudgeContent(kind, frame.sourceTimestamp, timestamp))
+	return max(rule.JudgeFrame(kind, timestamp, span+frame.getDuration()), rule.JudgeContent(kind, frame.sourceTimestamp, timestamp),
+		rule.JudgeTimeBeforeOrigin(time.Duration(frame.beforeOriginMilliseconds)*time.Millisecond))
 }
 
 // keepOnAirFrames removes the frames of source that their mark or the control log does not allow. It returns the

@@ -5,6 +5,7 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 	"sync"
@@ -138,7 +139,7 @@ func (ingest *Ingest) createSession(writer http.ResponseWriter, request *http.Re
 	if err := ingest.config.Authorize(request); err != nil {
 		return nil, nil, err
 	}
-	isFile, err := parseSourceParameter(request)
+	isFile, err := ParseSourceParameter(request.URL.Query())
 	if err != nil {
 		ingest.NoteRefusal(err)
 		return nil, nil, err
@@ -168,9 +169,9 @@ func (ingest *Ingest) createSession(writer http.ResponseWriter, request *http.Re
 	return session, answer, nil
 }
 
-// parseSourceParameter reports whether the URL of request declares a file.
-func parseSourceParameter(request *http.Request) (isFile bool, err error) {
-	switch source := request.URL.Query().Get("source"); strings.ToLower(source) {
+// ParseSourceParameter reports whether the query of a publisher's URL declares a file.
+func ParseSourceParameter(query url.Values) (isFile bool, err error) {
+	switch source := query.Get("source"); strings.ToLower(source) {
 	case "", "live":
 		return false, nil
 	case "file":

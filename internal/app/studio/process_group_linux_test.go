@@ -20,7 +20,7 @@ func TestTranscoderIsOutsideTheAgentsProcessGroupAndItsFailureInAStopIsLogged(t 
 	testutil.CheckNoError(t, os.WriteFile(path, []byte("#!/bin/sh\ncat >/dev/null\necho \"group $(cut -d' ' -f5 /proc/$$/stat).\" >&2\nexit 255\n"), 0o700))
 	test := startTestServer(t, path)
 	ctx, stopServer := context.WithCancel(t.Context())
-	test.publishStream(ctx, "flv", &testConnection{}, func(_ context.Context, handlePacket func(inputPacket, time.Duration) error) error {
+	test.publishStream(ctx, "flv", nil, &testConnection{}, func(_ context.Context, handlePacket func(inputPacket, time.Duration) error) error {
 		defer stopServer()
 		return handlePacket(inputPacket{payload: []byte{aacHeader, framePacket, 0}, container: flvContainer{}}, 0)
 	})

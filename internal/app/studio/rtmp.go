@@ -56,7 +56,7 @@ func (server *Server) serveRTMP(ctx context.Context, connection net.Conn) {
 		return
 	}
 	connlimit.ProtectRequest(ctx)
-	server.publishStream(ctx, "flv", connection, func(_ context.Context, handlePacket func(inputPacket, time.Duration) error) error {
+	server.publishStream(ctx, "flv", session.URL.Query(), connection, func(_ context.Context, handlePacket func(inputPacket, time.Duration) error) error {
 		for {
 			extendDeadline(idleTimeout)
 			packet, err := messages.readPacket()

@@ -153,7 +153,7 @@ func (test *testServer) openConnection() *testConnection {
 	connection := &testConnection{packets: make(chan inputPacket), ended: make(chan struct{})}
 	go func() {
 		defer close(connection.ended)
-		test.publishStream(test.t.Context(), "test", connection, func(ctx context.Context, handlePacket func(inputPacket, time.Duration) error) error {
+		test.publishStream(test.t.Context(), "test", nil, connection, func(ctx context.Context, handlePacket func(inputPacket, time.Duration) error) error {
 			for {
 				select {
 				case <-ctx.Done():

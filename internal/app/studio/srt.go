@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/netip"
+	"net/url"
 	"time"
 
 	srt "github.com/datarhei/gosrt"
@@ -86,7 +87,8 @@ func (server *Server) logSRTRefusals(ctx context.Context, entries <-chan srt.Log
 
 func (server *Server) serveSRT(ctx context.Context, connection srt.Conn, drainer *srtDrainer) {
 	monitor := &srtMonitor{connection: connection, logger: server.Logger}
-	server.publishStream(ctx, "mpegts", connection, func(ctx context.Context, handlePacket func(inputPacket, time.Duration) error) error {
+	query, _ := url.ParseQuery(connection.StreamId()) // A stream ID of another form declares nothing.
+	server.publishStream(ctx, "mpegts", query, connection, func(ctx context.Context, handlePacket func(inputPacket, time.Duration) error) error {
 		defer drainer.addConnection(ctx, connection)()
 		return readMPEGTSPackets(ctx, &srtReader{connection: connection}, func(received inputPacket) error {
 			return handlePacket(received, monitor.updateLatency(server.Ingest.ReadClock()))

@@ -14,7 +14,7 @@ func TestStopConvertsWhatHasArrived(t *testing.T) {
 		"in the transcoders": func(test *testServer) {
 			ctx, stopServer := context.WithCancel(test.t.Context())
 			packets := encodePackets(test.t, sourceOptions+"-t 1", "flv")
-			test.publishStream(ctx, "flv", &testConnection{}, func(_ context.Context, handlePacket func(inputPacket, time.Duration) error) error {
+			test.publishStream(ctx, "flv", nil, &testConnection{}, func(_ context.Context, handlePacket func(inputPacket, time.Duration) error) error {
 				defer stopServer()
 				for _, packet := range packets {
 					if err := handlePacket(packet, 0); err != nil {

@@ -5,11 +5,13 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net/url"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"example.com/meshrelay/internal/app/gateway"
 	"example.com/meshrelay/internal/base/clock/timeutil"
 )
 
@@ -37,9 +39,15 @@ type stream struct {
 }
 
 // publishStream publishes the packets of readPackets, until connection ends or another publisher replaces it, and closes connection.
-// The end of ctx closes connection too.
-func (server *Server) publishStream(ctx context.Context, inputFormat string, connection io.Closer, readPackets packetSource) {
-	server.Logger.Info("encoder connected", "format", inputFormat)
+// The end of ctx closes connection too. query has the parameters of the RTMP URL, or of the SRT stream ID.
+func (server *Server) publishStream(ctx context.Context, inputFormat string, query url.Values, connection io.Closer, readPackets packetSource) {
+	isFile, err := gateway.ParseSourceParameter(query)
+	if err != nil {
+		server.Ingest.NoteRefusal(err)
+		_ = connection.Close() // Nothing was written.
+		return
+	}
+	server.Logger.Info("encoder connected", "format", inputFormat, "is_file", isFile)
 	conversionCtx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
 	cancelStop := context.AfterFunc(ctx, func() {
@@ -50,7 +58,7 @@ func (server *Server) publishStream(ctx context.Context, inputFormat string, con
 		}
 	})
 	defer cancelStop()
-	line := &timeline{connectTime: server.Ingest.ReadClock()}
+	line := &timeline{connectTime: server.Ingest.ReadClock(), isFile: isFile}
 	publisher := &framePublisher{publisher: server.Ingest.NewLocalPublisher(), timeline: line, logger: server.Logger, readClock: server.Ingest.ReadClock, endStream: cancel}
 	publisher.noteConversion = server.addUnconvertedInput(line.connectTime)
 	defer publisher.noteConversion()

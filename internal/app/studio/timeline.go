@@ -41,6 +41,8 @@ const (
 // a file pauses, ffmpeg sends its audio ahead.
 type timeline struct {
 	connectTime clock.Instant
+	// isFile is true if the encoder has declared a file, whose lead is no queue of earlier captures.
+	isFile bool
 
 	mutex  sync.Mutex
 	tracks [trackCount]trackTimes
@@ -122,7 +124,9 @@ func (line *timeline) addPacket(now clock.Instant, transportDelay time.Duration,
 	drift := line.drift.AddArrival(arrivalTime, sendOffset-line.minSendOffset)
 	line.fall += max(line.minSendOffset-sendOffset, 0)
 	line.minOffset, line.minSendOffset = min(line.minOffset+drift, offset), min(line.minSendOffset+drift, sendOffset)
-	line.initialQueue.AddArrival(now, line.fall, sendOffset-line.minSendOffset, startHoldTimeout)
+	if !line.isFile {
+		line.initialQueue.AddArrival(now, line.fall, sendOffset-line.minSendOffset, startHoldTimeout)
+	}
 	line.pace.addOffset(arrivalTime, line.minOffset)
 	if count := len(line.bounds); count > 0 && packet.decodingTime-line.bounds[count-1].mediaTime > minTimestampGap {
 		line.gapStart = line.bounds[count-1].mediaTime

@@ -65,7 +65,7 @@ type Frame struct {
 	LatestSourceTime clock.Instant
 	// PendingSourceTime is 0, or the source time from which media is still in a transcoder of the gateway.
 	PendingSourceTime clock.Instant
-	// Revision is nil, or the latest one for the earlier frames of this frame's source.
+	// Revision is nil, or the latest one of the gateway.
 	Revision *SourceRevision
 	Repeat   Repeat
 	// IsRecordingOnly is true for a frame that the live path skips to reduce a delay.
@@ -84,10 +84,11 @@ type Frame struct {
 	Payload  []byte
 }
 
-// SourceRevision states that the frames with a source time from StartTime to EndTime can have been captured up to Duration before that.
+// SourceRevision states that the frames with a source time from StartTime to EndTime can have been captured earlier than that.
 type SourceRevision struct {
 	StartTime, EndTime clock.Instant
-	Duration           time.Duration
+	// TotalDuration is the sum of all revisions of one gateway. This one's duration is its rise since the previous one.
+	TotalDuration time.Duration
 }
 
 // GetLiveTime returns the time from which the frame's playout deadline counts.

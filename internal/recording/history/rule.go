@@ -163,6 +163,8 @@ type SourceRule struct {
 	offAir, notOnAir, observed ranges.Set
 	// wideBounds has the timestamps within the bounds of the commands that exceed maxErrorBound.
 	wideBounds ranges.Set
+	// earlierOnAirTime is the latest time before the timestamp 0 at which a command can have put the source on air, or farPast.
+	earlierOnAirTime clock.Instant
 	// IsMeasured is false if no server has noted the source's clock, so that any command can have touched any frame.
 	IsMeasured bool
 	// HasPossibleRemoval is true if a removal of version 1 during a partition can have named the source's speaker.
@@ -197,6 +199,20 @@ func (applied *SourceRule) JudgeContent(kind media.Kind, sourceTimestamp, timest
 		return OffAir
 	}
 	for range applied.notOnAir.IterateOverlaps(content) {
+		return Uncertain
+	}
+	return OnAir
+}
+
+func (applied *SourceRule) noteEarlierCommand(entry *control.Entry, bounds interval) {
+	if entry.Kind.IsOnAir() && bounds.earliest < 0 {
+		applied.earlierOnAirTime = max(applied.earlierOnAirTime, min(bounds.latest, 0))
+	}
+}
+
+// JudgeTimeBeforeOrigin returns the verdict on content from duration before the timestamp 0, if that timestamp is on air.
+func (applied *SourceRule) JudgeTimeBeforeOrigin(duration time.Duration) Verdict {
+	if clock.Instant(-duration) < applied.earlierOnAirTime {
 		return Uncertain
 	}
 	return OnAir
@@ -237,7 +253,7 @@ type placedCommand struct {
 
 // ApplyToSource returns the rule for the frames of source.
 func (rule *Rule) ApplyToSource(source Source) *SourceRule {
-	applied := &SourceRule{source: source, IsMeasured: rule.measured[source], LogEnd: rule.findLogEnd(source)}
+	applied := &SourceRule{source: source, earlierOnAirTime: farPast, IsMeasured: rule.measured[source], LogEnd: rule.findLogEnd(source)}
 	startsLive, placeEntry := rule.input.StartsLive, func(entry *control.Entry) interval { return rule.placeEntry(entry, source) }
 	old := rule.collector.findVersion1Source(source)
 	if old != nil {
@@ -257,6 +273,7 @@ func (rule *Rule) ApplyToSource(source Source) *SourceRule {
 			if entry.Kind == control.ReturnToWaiting {
 				firstReturn = interval{min(firstReturn.earliest, bounds.earliest), min(firstReturn.latest, bounds.latest)}
 			}
+			applied.noteEarlierCommand(entry, bounds)
 			commands = append(commands, placedCommand{
 				id: entry.ID, isOnAir: entry.Kind.IsOnAir(), first: toTimestamp(bounds.earliest), last: toTimestamp(bounds.latest),
 			})

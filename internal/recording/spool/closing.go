@@ -127,9 +127,8 @@ func (spool *Spool) recordChunk(now clock.Instant, chunk media.Chunk) {
 // AddRevision adds revision to the records of this start that it overlaps.
 func (spool *Spool) AddRevision(revision recording.Revision) {
 	for _, record := range slices.Backward(spool.closings.own) {
-		if record.AddRevision(revision) {
-			record.commitState(record.State)
-		}
+		record.Revisions.AddRevision(revision)
+		record.commitState(record.State)
 		if record.StartTimestamp <= revision.First {
 			return
 		}

@@ -40,8 +40,8 @@ type whipEncoder struct {
 	receiver *rtpinput.Receiver
 	tracks   [2]encoderTrack
 	// The encoder has captured up to mediaTime, and has sent up to sentTime at speedPercent of real time.
-	mediaTime, sentTime, speedPercent   time.Duration
-	isClockStopped, isConnected, isPage bool
+	mediaTime, sentTime, speedPercent           time.Duration
+	isClockStopped, isConnected, isPage, isFile bool
 }
 
 const encoderLevelExtensionID = 1
@@ -70,7 +70,7 @@ func newWHIPEncoder(cluster *cluster) *whipEncoder {
 
 func (encoder *whipEncoder) connect() {
 	encoder.isConnected = true
-	encoder.receiver.StartSession(encoder.cluster.speakers[1].process.readClock(), rtpinput.Publisher{IsPage: encoder.isPage})
+	encoder.receiver.StartSession(encoder.cluster.speakers[1].process.readClock(), rtpinput.Publisher{IsPage: encoder.isPage, IsFile: encoder.isFile})
 	encoder.receiver.AddAudioTrack(encoder.tracks[media.Audio].header.SSRC, encoderLevelExtensionID)
 	testutil.CheckNoError(encoder.cluster.t, encoder.receiver.AddVideoTrack(encoder.tracks[media.MainVideo].header.SSRC))
 }

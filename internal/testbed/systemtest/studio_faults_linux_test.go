@@ -288,3 +288,36 @@ func TestExportWithholdsAQueueThatDrainsSlowlyByRTMPAndSRT(t *testing.T) {
 		})
 	}
 }
+
+// These are the arrivals of a queue that drains slowly.
+func TestFileThatIsDeclaredByRTMPAndSRTIsExportedWhole(t *testing.T) {
+	t.Parallel()
+	packets := encodeNumberedSource(t)
+	for scheme, connectEncoder := range map[string]func(*testing.T, string, []numberedPacket) packetWriter{"rtmp": connectByRTMP, "srt": connectBySRT} {
+		t.Run(scheme, func(t *testing.T) {
+			t.Parallel()
+			meeting, cluster := writeLoopbackMeeting(t, 2)
+			startServers(t, meeting, cluster)
+			encoder := &numberedEncoder{t: t, packets: packets}
+			trial := &studioTrial{t: t, meeting: meeting, encoder: encoder}
+			address, giveCommand := trial.startSpeaker(testutil.ListFFmpegPrograms(t)[0], scheme), trial.connectProducer(cluster)
+			address += map[string]string{"rtmp": "?source=file", "srt": "&streamid=source=file"}[scheme]
+			giveCommand("move_backstage", false, media.Audio, media.MainVideo)
+			encoder.now = time.Now()
+			encoder.runFor(3 * time.Second)
+			giveCommand("move_on_stage", true, media.Audio, media.MainVideo)
+			encoder.runFor(time.Second)
+			encoder.writePacket, encoder.speedPercent = connectEncoder(t, address, packets), 106
+			encoder.runFor(5 * time.Second)
+			encoder.speedPercent = 400
+			encoder.runFor(3 * time.Second)
+			giveCommand("end_meeting", false, media.Audio, media.MainVideo)
+			// The lead shows 4 s after the move on stage. A stall of this process can withhold frames at the end.
+			_, summary := trial.exportRecording()
+			moveSeconds := trial.periods[media.Audio][1].start.Sub(trial.originTimes[0]).Seconds()
+			if slices.ContainsFunc(summary.Withheld, func(part export.WithheldMedia) bool { return part.StartSeconds < moveSeconds }) || summary.DurationSeconds < 8 {
+				t.Errorf("the export has %.1f s and withholds %+v, expected at least 8 s and nothing from before %.1f s", summary.DurationSeconds, summary.Withheld, moveSeconds)
+			}
+		})
+	}
+}

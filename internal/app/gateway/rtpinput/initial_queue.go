@@ -120,9 +120,7 @@ func (pacer *pacer) readOnAirStart(now clock.Instant) clock.Instant {
 // ones stay, since an undeclared file arrives alike.
 func (receiver *Receiver) setInitialQueue(now clock.Instant, queue InitialQueue) {
 	fall := queue.fall - receiver.pacer.initialQueue.fall
-	if !receiver.pacer.isFile {
-		receiver.pacer.reviser.noteArrival(now, &queue)
-	}
+	receiver.pacer.reviser.noteArrival(now, queue.fall)
 	if receiver.pacer.initialQueue = queue; fall > 0 {
 		receiver.lowerSourceTimes(now, fall)
 		if !queue.hasEnded {

@@ -113,7 +113,7 @@ func (pacer *pacer) addFrame(now clock.Instant, frame media.Frame) {
 		frame.SourceTime = frame.GetSourceTime()
 	}
 	frame.CaptureTime = max(frame.CaptureTime.Add(pacer.delay), pacer.lastTimes[frame.Kind].Add(media.TimestampUnit))
-	pacer.lastTimes[frame.Kind], frame.Revision = frame.CaptureTime, pacer.reviser.revision
+	pacer.lastTimes[frame.Kind] = frame.CaptureTime
 	pacer.queues[frame.Kind] = append(pacer.queues[frame.Kind], frame)
 	pacer.publishDueFrames(now)
 }
@@ -135,14 +135,14 @@ func (pacer *pacer) publishFramesUntil(now, endTime clock.Instant, isRecordingOn
 				break
 			}
 			if frame.CaptureTime > pacer.standing.previousEnd && frame.Repeat == media.Original {
-				pacer.reviser.notePublishedFrame(now, frame.SourceTime, pacer.initialQueue.fall)
+				pacer.reviser.notePublishedFrame(frame.SourceTime)
 			}
 			pacer.skip.compressFrame(frame)
 			frame.CaptureTime = min(max(frame.CaptureTime, pacer.publishedTimes[kind].Add(media.TimestampUnit)), endTime)
 			pacer.publishedTimes[kind] = frame.CaptureTime
 			frame.IsRecordingOnly = frame.IsRecordingOnly || isRecordingOnly
 			frame.StartsEpoch, pacer.startsEpoch = pacer.startsEpoch, false
-			frame.PendingSourceTime = pacer.pendingSourceTime
+			frame.PendingSourceTime, frame.Revision = pacer.pendingSourceTime, pacer.reviser.revision
 			pacer.applyLiveDelay(now, frame)
 			pacer.publishFrame(*frame)
 		}

@@ -72,7 +72,8 @@ func (pacer *pacer) refusePublisher(now clock.Instant) {
 func (pacer *pacer) resetTiming(now clock.Instant) {
 	pacer.liveDelay, pacer.slideDelay, pacer.skipEnd, pacer.standing, pacer.skew = 0, 0, 0, standingDelay{}, trackSkew{}
 	pacer.delay, pacer.bursts, pacer.burstRun, pacer.firstBurst, pacer.isRealTime = 0, [burstCount]burst{}, burstRun{}, firstBurst{}, false
-	pacer.initialQueue, pacer.reviser, pacer.pictureDelay, pacer.isSlideStart = InitialQueue{}, queueReviser{}, 0, false
+	pacer.initialQueue, pacer.pictureDelay, pacer.isSlideStart = InitialQueue{}, 0, false
+	pacer.reviser.startPublisher()
 	for kind, liveTime := range pacer.lastLiveTimes {
 		pacer.lastLiveTimes[kind] = min(liveTime, now) // The speaker skips the delayed frames of a replaced source.
 	}

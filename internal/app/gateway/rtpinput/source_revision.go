@@ -8,46 +8,53 @@ import (
 )
 
 const (
-	// minRevision exceeds the fall of ffmpeg's least delay after its first frame.
-	minRevision = warningDelay
-	// revisionStep limits how often the closing record changes.
-	revisionStep = media.MaxErrorBound
-	// An initial queue has drained once the publisher has been timely for drainedDuration, in which its least delay fell by under maxSteadyFall.
-	drainedDuration, maxSteadyFall = 10 * time.Second, 50 * time.Millisecond
+	// The least delay falls by up to 1/driftFallDivisor of the elapsed time without a queue: by a fast clock, and by what DriftAllowance has added.
+	driftFallDivisor = maxDriftDivisor / 2
+	// minRevision is the resolution of the revisions. It limits how often the closing record changes.
+	minRevision = 25 * time.Millisecond
+	// maxFallExcess keeps the revisions at that resolution for 25 s after a fall.
+	maxFallExcess = media.MaxErrorBound + 2*minRevision
 )
 
-// queueReviser measures the part of an initial queue that shows only after the publisher's first frame was published.
-// The zero value precedes that frame.
+// queueReviser reports each arrival that lowers the least delay of a publisher whose earlier frames are published. Those were
+// captured that much earlier than their source times state, which only an export can still apply.
 type queueReviser struct {
-	// startTime is the least source time of the published frames. startFall is InitialQueue.fall at the first of them.
+	// startTime is the least source time of the publisher's published frames, or 0.
 	startTime clock.Instant
-	startFall time.Duration
-	// The arrivals have been timely since steadyTime, when InitialQueue.fall was steadyFall.
-	steadyTime clock.Instant
-	steadyFall time.Duration
-	hasDrained bool
-	revision   *media.SourceRevision
+	// lastFall is InitialQueue.fall at lastTime.
+	lastTime clock.Instant
+	lastFall time.Duration
+	// excess is the part of the fall that drift does not explain. Below media.MaxErrorBound it can be jitter.
+	// unreportedFall is the fall since that was last 0, less the revisions.
+	excess, unreportedFall time.Duration
+	// revision is nil or the last one, which can be of an earlier publisher.
+	revision *media.SourceRevision
 }
 
-func (reviser *queueReviser) notePublishedFrame(now, sourceTime clock.Instant, fall time.Duration) {
-	if reviser.startTime == 0 {
-		*reviser = queueReviser{startTime: sourceTime, startFall: fall, steadyTime: now, steadyFall: fall}
+func (reviser *queueReviser) startPublisher() { *reviser = queueReviser{revision: reviser.revision} }
+
+func (reviser *queueReviser) notePublishedFrame(sourceTime clock.Instant) {
+	if reviser.startTime == 0 || sourceTime < reviser.startTime {
+		reviser.startTime = sourceTime
 	}
-	reviser.startTime = min(reviser.startTime, sourceTime)
 }
 
-func (reviser *queueReviser) noteArrival(now clock.Instant, queue *InitialQueue) {
-	if reviser.startTime == 0 || reviser.hasDrained {
+// noteArrival takes InitialQueue.fall.
+func (reviser *queueReviser) noteArrival(now clock.Instant, fall time.Duration) {
+	addedFall, elapsed := max(fall-reviser.lastFall, 0), now.Sub(reviser.lastTime)
+	if reviser.lastTime, reviser.lastFall = now, reviser.lastFall+addedFall; reviser.startTime == 0 {
 		return
 	}
-	if queue.lateness >= stepThreshold || queue.fall-reviser.steadyFall >= maxSteadyFall {
-		reviser.steadyTime, reviser.steadyFall = now, queue.fall
+	if reviser.excess -= elapsed / driftFallDivisor; reviser.excess <= 0 {
+		reviser.excess, reviser.unreportedFall = 0, 0
 	}
-	reviser.hasDrained = now.Sub(reviser.steadyTime) >= drainedDuration
-	fall := queue.fall - reviser.startFall
-	isDrift := fall-now.Sub(reviser.startTime)/maxDriftDivisor < minRevision
-	if !isDrift && (reviser.revision == nil || fall > reviser.revision.Duration) {
-		reviser.revision = &media.SourceRevision{StartTime: reviser.startTime, EndTime: now, Duration: min(fall.Truncate(revisionStep)+revisionStep, maxInitialQueue)}
-		reviser.hasDrained = fall >= maxInitialQueue
+	reviser.excess, reviser.unreportedFall = min(reviser.excess+addedFall, maxFallExcess), reviser.unreportedFall+addedFall
+	if reviser.excess < media.MaxErrorBound || reviser.unreportedFall < minRevision {
+		return
 	}
+	added := media.SourceRevision{StartTime: reviser.startTime, EndTime: now, TotalDuration: reviser.unreportedFall}
+	if reviser.revision != nil {
+		added.TotalDuration += reviser.revision.TotalDuration
+	}
+	reviser.revision, reviser.unreportedFall = &added, 0
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/protocol/media"
 )
 
@@ -12,36 +13,46 @@ func (link *queuedLink) getLastRevision() *media.SourceRevision {
 	return frames[len(frames)-1].Revision
 }
 
-func TestRevisionCoversTheCaptureTimesOfASlowlyDrainingQueue(t *testing.T) {
-	link := connectWithQueue(t, startTime.Add(5*time.Second), media.Audio)
-	link.carryFrames(150*time.Second, 105)
-	revision := link.getLastRevision()
-	if revision == nil || revision.Duration > 6*time.Second+2*media.MaxErrorBound {
-		t.Fatalf("the revision is %+v, expected one of about 6s", revision)
+// getRevisedTime returns the earliest capture time of frame by all revisions that the audio frames have brought.
+func (link *queuedLink) getRevisedTime(frame publishedFrame) clock.Instant {
+	var totalDuration time.Duration
+	revisedTime := frame.GetSourceTime()
+	for _, later := range link.test.frames[media.Audio] {
+		if revision := later.Revision; revision != nil {
+			if frame.GetSourceTime() >= revision.StartTime && frame.GetSourceTime() <= revision.EndTime {
+				revisedTime = revisedTime.Add(totalDuration - revision.TotalDuration)
+			}
+			totalDuration = revision.TotalDuration
+		}
 	}
-	for index, frame := range link.test.frames[media.Audio] {
-		earliestTime := frame.GetSourceTime()
-		if earliestTime >= revision.StartTime && earliestTime <= revision.EndTime {
-			earliestTime = earliestTime.Add(-revision.Duration)
-		}
-		if captureTime := startTime.Add(time.Duration(index) * audioInterval); earliestTime.Sub(captureTime) > media.MaxErrorBound {
-			t.Fatalf("frame %d was captured %v before its revised time, expected at most %v", index, earliestTime.Sub(captureTime), media.MaxErrorBound)
-		}
+	return revisedTime
+}
+
+func TestRevisionsGiveEachFrameOfADrainingQueueItsCaptureTime(t *testing.T) {
+	// The first revision has media.MaxErrorBound at once, and the allowance for drift adds 1 ms for each second of the queue.
+	const minError, maxError = -media.MaxErrorBound - 150*time.Millisecond, 50 * time.Millisecond
+	for name, drainQueue := range map[string]func(link *queuedLink){
+		"slowly": func(link *queuedLink) { link.carryFrames(150*time.Second, 105) },
+		"after a steady start": func(link *queuedLink) {
+			link.carryFrames(70*time.Second, 100)
+			link.carryFrames(20*time.Second, 200)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			link := connectWithQueue(t, startTime.Add(5*time.Second), media.Audio)
+			drainQueue(link)
+			for index, frame := range link.test.frames[media.Audio] {
+				if timeError := link.getRevisedTime(frame).Sub(startTime.Add(time.Duration(index) * audioInterval)); timeError < minError || timeError > maxError {
+					t.Fatalf("the revised time of frame %d is %v after its capture, expected %v to %v", index, timeError, minError, maxError)
+				}
+			}
+		})
 	}
 }
 
 func TestQueueThatWasHeldHasNoRevision(t *testing.T) {
 	link := connectWithQueue(t, startTime.Add(5*time.Second), media.Audio)
 	if link.carryFrames(20*time.Second, 400); link.getLastRevision() != nil {
-		t.Errorf("the revision is %+v, expected none", link.getLastRevision())
-	}
-}
-
-// These are also the arrivals of a file whose video pauses.
-func TestLeadAfterASteadyStartHasNoRevision(t *testing.T) {
-	link := connectWithQueue(t, startTime.Add(5*time.Second), media.Audio)
-	link.carryFrames(12*time.Second, 100)
-	if link.carryFrames(20*time.Second, 200); link.getLastRevision() != nil {
 		t.Errorf("the revision is %+v, expected none", link.getLastRevision())
 	}
 }

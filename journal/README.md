@@ -82,6 +82,7 @@ Each file of `decisions/` gives one problem, the options that were tried with th
 - [What a raised cap counts on](decisions/raising-the-cap.md)
 - [Proxies, sleep, two IP families and Local Network Access](decisions/real-networks.md)
 - [Closing records](decisions/closing-records.md)
+- [Dating an encoder's frames at the export](decisions/dating-at-the-export.md)
 - [Deleting a recording](decisions/recording-deletion.md)
 - [Exporting the programme](decisions/recording-export.md)
 - [Checking stored data, and refilling a disk](decisions/recording-integrity.md)

@@ -62,3 +62,5 @@ A fall after 10 s of timely arrivals is ignored for the same reason: a file whos
 
 **Tests.** `TestExportWithholdsAQueueThatShowsAfterItsPublication`, and on real processes `TestExportWithholdsAQueueThatDrainsSlowlyByRTMPAndSRT`.
 For the other direction, `TestExportOfAnEncoderThatMakesUpForItsHandshakeIsComplete` and `TestLeadAfterASteadyStartHasNoRevision`.
+
+**Later.** [Dating at the export](../decisions/dating-at-the-export.md) deleted both thresholds, and covers the time before the program's start.

@@ -1,6 +1,6 @@
 # n-outage11: an attendee without any server plays what a cut-off region airs
 
-**Open.** A review of the checker found that it could not see this.
+**Fixed.** A review of the checker found that it could not see this.
 
 ## The checker's exemption had no end
 
@@ -16,7 +16,10 @@ The exemption now ends 10 s after the attendee's last contact, which is also the
 The same happens without a planted bug if an attendee reaches its neighbors but no server of either region, while those neighbors use a fallback region that lacks a mute. It plays that speaker until it has a server again: 474 frames after the bound in the marked test.
 Its neighbors hear the speaker within the promise.
 
-**A possible fix, not tried:** after 10 s without a server, accept only manifests that the last server's region has signed. That costs such an attendee all media while its own region is really lost.
+**Fix.** From 9.5 s after its primary's last `Status`, an attendee accepts only the manifests of that server's region, and those of a server to which it has a session. The marked test now has no muted frame, for agents and pages.
+The first version kept that time in the filter of signers, which the loss of all servers resets, and changed nothing.
+
+**Cost.** If its region is really lost, an attendee that has no session in the fallback region after those 9.5 s has no media until it gets one. It cannot tell that loss from a partition.
 
 ## What the export's exemptions excuse
 

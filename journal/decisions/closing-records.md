@@ -70,9 +70,20 @@ The old test of a damaged spool expected 3 for lost chunks that their program ha
 
 A program that no server has heard, and that left no file on the computer which sends the final record. The known issue n-offline1 lists the cases. The servers do not know who was invited, so a `start_live` meeting cannot wait for them.
 
+That case has no fix on the servers. Take two `start_live` meetings with Ann. In the second, Bob also has a link, starts his program without a network, and speaks until the end. Issuing a link contacts no server, and Bob sends no packet.
+So every server has the same bytes in both, and the first must give 0. The alternatives change the question:
+
+| Option | Why not |
+| --- | --- |
+| Bob's program marks its frames as backstage until a server has admitted it, as a guest's does | The 0 becomes true by dropping his talk, which a later export has today. |
+| Every `start_live` meeting needs an acceptance | No such meeting would exit with 0 by itself. |
+| A list of speakers in the deployment | The control log is that list already. Any command that names Bob makes the export wait for him: `TestExportWaitsForASpeakerWhoNeverConnectedIfACommandNamesThem`. The manual says so. |
+
+The campaign gives no such command, so its checker still reports this case.
+
 ## Dating frames later
 
-`EndTimestamp` is the input's end: while an encoder is behind, it is the source time of the last converted frame. A record also carries [revisions of source times](../bugs/n-input4-queue-from-before-the-connection.md#revising-the-times-at-the-export),
+`EndTimestamp` is the input's end: while an encoder is behind, it is the source time of the last converted frame. A record also carries [revisions of source times](dating-at-the-export.md),
 so a complete export has them. Media ahead of the clock still waits outside the spool (n-dating11), and a paused video can still lack its picture with exit status 0 (n-input7).
 
 ## A check that the new rule had removed

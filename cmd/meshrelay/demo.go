@@ -41,7 +41,7 @@ func (command *demoCommand) Run(ctx context.Context, logger *slog.Logger) error 
 	if !logger.Enabled(ctx, slog.LevelDebug) {
 		logger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelError}))
 	}
-	fmt.Println("Starting 9 servers in 3 regions, 5 speakers and 12 attendees on this machine...")
+	fmt.Println("Starting 9 servers in 3 regions, 5 speakers, an interpreter and 12 attendees on this machine...")
 	meeting, err := demo.Start(ctx, demo.Config{Executable: executable, Directory: directory, Settings: relaySettings, Logger: logger})
 	if err != nil {
 		return err
@@ -52,6 +52,7 @@ func (command *demoCommand) Run(ctx context.Context, logger *slog.Logger) error 
 	fmt.Printf("Watch through an agent:\n  %s\n\n", meeting.Links.WatchWithAgent)
 	fmt.Printf("Produce:\n  %s\n  For a replay, end the meeting there, publish it (which needs ffmpeg) and open the first link again.\n\n", meeting.Links.Produce)
 	fmt.Printf("Write captions:\n  %s\n\n", meeting.Links.Caption)
+	fmt.Printf("Interpret into French, and select that under Watch:\n  %s\n\n", meeting.Links.Interpret)
 	fmt.Printf("Speak from OBS, vMix or ffmpeg:\n  %s\n\n", meeting.Links.Encode)
 	if command.Duration > 0 {
 		var cancel context.CancelFunc

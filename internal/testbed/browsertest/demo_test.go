@@ -112,6 +112,13 @@ func TestDemoCarriesCameraAndMicrophoneThroughTheMesh(t *testing.T) {
 	viewer.waitForPicture("#stage", picture{name: "Speaker B", width: clipMainWidth, color: clipColors[1]})
 	viewer.waitForPicture("#thumbnails", picture{name: "Speaker D", width: clipThumbnailWidth, color: clipColors[3]})
 
+	interpreter := browser.openPage(links[5])
+	interpreter.click("#take-over")
+	viewer.selectOption("#sound-language", "fr")
+	viewer.waitForTone(frequency)
+	viewer.selectOption("#sound-language", "")
+	interpreter.closePage()
+
 	publisher := browser.openPage(links[1])
 	publisher.waitForTrue("document.querySelector('#preview')?.videoWidth === 1280")
 	publisher.click("#join")

@@ -46,8 +46,8 @@ func (page *page) waitForGains(track string, expected toneGains) {
 // openInterpreter opens the page of the interpreter with the tone at index of interpreterFrequencies.
 func (browser *browser) openInterpreter(cluster *localcluster.Cluster, index int, name, tag string) *page {
 	browser.t.Helper()
-	var language media.Language
-	testutil.CheckNoError(browser.t, language.UnmarshalText([]byte(tag)))
+	language, err := media.ParseLanguage(tag)
+	testutil.CheckNoError(browser.t, err)
 	link := issueLink(browser.t, cluster, auth.Claims{Subject: name, Name: name, Role: auth.Interpreter, Speaker: media.SpeakerID(2 + index), Language: language})
 	opened := browser.openPage(link, getDeviceScript("#000", interpreterFrequencies[index])+"devices.isTalking = true;", toneGainsScript)
 	opened.waitForText("#phase", "Standby")
@@ -133,7 +133,7 @@ func TestInterpretersHandOverAndTheReplayHasBoth(t *testing.T) {
 	viewer.waitForGains(liveTrack, secondInterpreter)
 	producer.closePage()
 
-	second.closePage()
+	second.click("#stop")
 	viewer.waitForGains(liveTrack, originalOnly)
 	first.click("#take-over")
 	viewer.waitForGains(liveTrack, firstInterpreter)
@@ -141,8 +141,9 @@ func TestInterpretersHandOverAndTheReplayHasBoth(t *testing.T) {
 
 	client := newProducerClient(t, cluster)
 	submitAction(t, client, control.Action{Kind: control.EndMeeting})
-	first.waitForText("#phase", "Ended")
-	speaker.waitForText("#phase", "Ended")
+	for _, publisher := range []*page{speaker, first, second} {
+		publisher.waitForText("#phase", "Ended")
+	}
 	viewer.closePage()
 	waitUntil(t, func() error {
 		return client.Call(t.Context(), http.MethodPost, "console/replays/all-hands", console.ReplayRequest{}, &struct{}{})

@@ -26,7 +26,8 @@
 //     participants and its servers, outages of single attendees, and fallback regions. Three in four of the trials with
 //     a fallback region start their faults after 24 s, and all times below are that much later.
 //     From 12,000,000 on, also repeated stalls of a server or of attendees, UDP policers, and in one trial of 100 an office of
-//     100 to 1,500 on Wi-Fi.
+//     100 to 1,500 on Wi-Fi. From 20,000,000 on, also 1 to 3 interpreters, who meet a speaker's faults and commands, and attendees
+//     who change their language.
 //   - Speakers and attendees: Congested link, new address.
 //   - Speakers: A second program with the same token. From seed 1,000,000 on, also still screens, and speakers who
 //     start talking together.

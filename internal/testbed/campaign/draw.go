@@ -81,6 +81,9 @@ func DrawTrial(seed uint64) (*Trial, error) {
 	if seed >= FirstStallSeed {
 		drawer.addStallsAndPolicers()
 	}
+	if len(meeting.Languages) > 0 {
+		drawer.addLanguageChanges()
+	}
 	drawer.delayFaults(meeting.Uptime)
 	return &Trial{Meeting: meeting, Plan: run, Faults: drawer.faults}, nil
 }

@@ -78,6 +78,8 @@ const (
 	// StillScreen limits a speaker's main video to key frames, and Talk makes a speaker talk outside their turn.
 	StillScreen Kind = "still_screen"
 	Talk        Kind = "talk"
+	// ChangeLanguage makes an attendee select a random language at Start, and another at End.
+	ChangeLanguage Kind = "change_language"
 
 	Corrupt    = Kind(scenario.MisbehaviorCorrupt)
 	Withhold   = Kind(scenario.MisbehaviorWithhold)
@@ -152,6 +154,9 @@ func (fault Fault) addToOptions(options *simulator.Options, index int, uptime ti
 		return
 	case Stall:
 		fault.addStalls(options)
+		return
+	case ChangeLanguage:
+		fault.addLanguageChange(options)
 		return
 	case BackUp:
 		fault.addBackup(options)

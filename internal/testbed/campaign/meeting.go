@@ -52,6 +52,7 @@ type Meeting struct {
 	MainBitrate, FrameRate, DriftPPM int
 	// PagePercent is the share of the attendees that run in a page.
 	PagePercent int
+	Languages   []Language
 }
 
 func drawMeeting(seed uint64, random *rand.Rand) Meeting {
@@ -91,6 +92,9 @@ func drawMeeting(seed uint64, random *rand.Rand) Meeting {
 	}
 	if seed >= FirstStallSeed && seed%largeOfficeInterval == 0 {
 		meeting.addLargeOffice(random)
+	}
+	if seed >= FirstInterpreterSeed {
+		meeting.addLanguages(random)
 	}
 	return meeting
 }

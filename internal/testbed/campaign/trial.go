@@ -94,8 +94,8 @@ func (trial *Trial) SelectFaults(indexes []int) (*Trial, error) {
 func (trial *Trial) String() string {
 	var text strings.Builder
 	meeting := &trial.Meeting
-	fmt.Fprintf(&text, "  meeting: regions %+v, backbone %v, main %d kbit/s, %d%% pages, cells %+v\n  turns:",
-		meeting.Regions, meeting.BackboneDelay, meeting.MainBitrate, meeting.PagePercent, meeting.Cells)
+	fmt.Fprintf(&text, "  meeting: regions %+v, backbone %v, main %d kbit/s, %d%% pages, cells %+v, languages %+v\n  turns:",
+		meeting.Regions, meeting.BackboneDelay, meeting.MainBitrate, meeting.PagePercent, meeting.Cells, meeting.Languages)
 	for _, turn := range trial.Plan.Turns {
 		if turn.Start < trial.Plan.End {
 			fmt.Fprintf(&text, " %.1f s speaker-%d,", turn.Start.Seconds(), turn.Speaker)
@@ -195,6 +195,11 @@ func (trial *Trial) checkLiveness(verdict *Verdict) {
 	}
 	checkMinimum("audio", describeAttendee(result.Total.WorstAudio), result.Total.WorstAudio.OnTime, minAttendeeAudio)
 	checkMinimum("picture", describeAttendee(result.Total.WorstPicture), result.Total.WorstPicture.OnTime, minAttendeePicture)
+	for tag, figures := range result.Languages {
+		if !figures.InterpretationOnTime.IsMissing() { // A language can have no listener.
+			checkMinimum("audio", "language "+tag, figures.InterpretationOnTime, minAttendeeAudio)
+		}
+	}
 	for index, name := range result.RegionNames {
 		if !trial.Meeting.Regions[index].IsOverloaded {
 			checkMinimum("main", name, result.Regions[name].MainOnTime, minRegionVideo)

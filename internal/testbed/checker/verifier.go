@@ -165,7 +165,7 @@ func (shard *Shard) addArrival(now time.Duration, key groupKey, stream media.Str
 func (shard *Shard) resolveArrivals(chunk *arrivingChunk, captureTime time.Duration) {
 	if shard.meeting.measured.containsTime(captureTime) {
 		for _, arrival := range chunk.pending {
-			shard.groups[arrival.group.Region][arrival.group.Class].Histograms[audioArrivalDelay].addSample(arrival.time - captureTime)
+			shard.getLanguageGroup(Host{Region: arrival.group.Region, Class: arrival.group.Class}, arrival.group.Language).Histograms[audioArrivalDelay].addSample(arrival.time - captureTime)
 		}
 	}
 	chunk.isPlayed, chunk.captureTime, chunk.pending = true, captureTime, chunk.pending[:0]

@@ -1,5 +1,5 @@
 // Package demo runs a whole meeting on this machine: three regions of three server processes, four
-// speakers that play clips, and attendee agents. It audits the promises.
+// speakers and an interpreter that play clips, and attendee agents. It audits the promises.
 //
 // The caller calls Start, then Meeting.Run, and always Meeting.Close.
 package demo
@@ -55,8 +55,8 @@ type Config struct {
 // Links are the pages that the user opens.
 type Links struct {
 	// Watch is a meeting link, and WatchWithAgent the page of an agent that other attendees feed.
-	Watch, WatchWithAgent string
-	Speak, Caption        string
+	Watch, WatchWithAgent     string
+	Speak, Caption, Interpret string
 	// Produce is a producer's link to the console.
 	Produce string
 	// Encode has the URLs for an encoder, or why there are none.
@@ -69,12 +69,14 @@ type Meeting struct {
 	// AutomaticCaptions is a sentence that says whether the user's voice gets them.
 	AutomaticCaptions string
 
-	config    Config
-	startTime time.Time
-	audit     *audit.Audit
-	cluster   *localcluster.Cluster
-	speakers  []*daemon.SpeakerAgent
-	clipIDs   map[media.SpeakerID]bool
+	config            Config
+	startTime         time.Time
+	audit             *audit.Audit
+	cluster           *localcluster.Cluster
+	speakers          []*daemon.SpeakerAgent
+	clipIDs           map[media.SpeakerID]bool
+	clipLanguage      media.Language
+	pageInterpreterID media.SpeakerID
 	// studio is the one of speakers that takes an encoder, or nil.
 	studio *daemon.SpeakerAgent
 	// attendees is indexed by region. viewer is the one behind Links.WatchWithAgent.
@@ -105,6 +107,7 @@ func Start(ctx context.Context, demoConfig Config) (*Meeting, error) {
 	for _, step := range []func() error{
 		func() error { return meeting.startStudio(ctx) },
 		func() error { return meeting.startSpeakers(clipCtx) },
+		func() error { return meeting.startInterpreters(clipCtx) },
 		func() error { return meeting.startAttendees(ctx, clipCtx) },
 		meeting.reserveSpeakerIDs,
 		meeting.issueServerLinks,
@@ -152,7 +155,9 @@ func (meeting *Meeting) getSpeakersPath() string {
 // readLaterSpeakers tells the audit of the speakers that `meshrelay token` has added.
 func (meeting *Meeting) readLaterSpeakers() error {
 	ids, err := roster.LoadSpeakerIDs(meeting.getSpeakersPath())
-	meeting.audit.SetLaterSpeakers(slices.DeleteFunc(slices.Collect(maps.Values(ids)), func(id media.SpeakerID) bool { return int(id) <= len(meeting.cluster.Speakers) }))
+	meeting.audit.SetLaterSpeakers(slices.DeleteFunc(slices.Collect(maps.Values(ids)), func(id media.SpeakerID) bool {
+		return int(id) <= len(meeting.cluster.Speakers) && id != meeting.pageInterpreterID
+	}))
 	return err
 }
 
@@ -170,6 +175,9 @@ func (meeting *Meeting) startAttendees(ctx, captionCtx context.Context) (err err
 			agent, link, err := meeting.cluster.StartAttendee(ctx, name, region, daemon.AttendeeOptions{Player: player}, meeting.config.Logger)
 			if err != nil {
 				return err
+			}
+			if index == 1 {
+				agent.SetLanguage(meeting.clipLanguage)
 			}
 			meeting.attendees[region] = append(meeting.attendees[region], agent)
 			if region == watchRegion {

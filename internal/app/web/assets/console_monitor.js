@@ -128,7 +128,7 @@ export class MonitorPanel {
     showTile(getElement("programme", HTMLElement), 0);
     const createItem = () => createElement("li", "", createElement("div", "monitor-picture", createElement("p", "")), createElement("meter", ""), createElement("span", "muted"));
     syncChildren(getElement("monitor-speakers", HTMLElement), speakers, ({ id }) => String(id), createItem, ({ children: [picture, meter, caption] }, speaker) => {
-      const name = getSpeakerName(view.speaker_names, speaker.id);
+      const name = speaker.language ? `${speaker.name || speaker.subject} (${speaker.language})` : getSpeakerName(view.speaker_names, speaker.id);
       setContent(picture.children[0], { text: name });
       showTile(picture, indexes.get(speaker.id) ?? -1);
       const level = levels?.find((entry) => entry.speaker === speaker.id)?.level ?? meterRangeDecibels;

@@ -61,7 +61,9 @@ func (attendee *Attendee) PlayFrame(now clock.Instant, frame *media.PlayedFrame)
 	attendee.hasAudio = attendee.hasAudio || frame.Stream.Kind == media.Audio
 	attendee.hasPicture = attendee.hasPicture || frame.Channels&media.PictureChannels != 0
 	if audit.isUnobserved(frame.Stream.Speaker) {
-		audit.page.playTime = now
+		if frame.Header.Language == media.OriginalLanguage {
+			audit.page.playTime = now
+		}
 		return
 	}
 	for index, payload := range frame.Payloads {

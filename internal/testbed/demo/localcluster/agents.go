@@ -20,12 +20,28 @@ func (cluster *Cluster) AddSpeaker(name string, region int) auth.Claims {
 	return claims
 }
 
+// AddInterpreter is AddSpeaker for an interpreter into language.
+func (cluster *Cluster) AddInterpreter(name string, region int, language media.Language) auth.Claims {
+	claims := cluster.AddSpeaker(name, region)
+	claims.Role, claims.Language = auth.Interpreter, language
+	cluster.Speakers[len(cluster.Speakers)-1] = claims
+	return claims
+}
+
 // StartSpeaker starts a speaker agent in this process, with the next speaker ID, and returns it with the
 // link of its page. observer may be nil. The caller calls the agent's Stop.
 func (cluster *Cluster) StartSpeaker(
 	ctx context.Context, name string, region int, observer speaker.Observer, logger *slog.Logger, edits ...func(*daemon.SpeakerOptions),
 ) (*daemon.SpeakerAgent, string, error) {
-	token, err := cluster.IssueToken(cluster.AddSpeaker(name, region))
+	return cluster.StartPublisher(ctx, cluster.AddSpeaker(name, region), observer, logger, edits...)
+}
+
+// StartPublisher is StartSpeaker for the result of AddSpeaker or AddInterpreter.
+func (cluster *Cluster) StartPublisher(
+	ctx context.Context, claims auth.Claims, observer speaker.Observer, logger *slog.Logger, edits ...func(*daemon.SpeakerOptions),
+) (*daemon.SpeakerAgent, string, error) {
+	name := claims.Name
+	token, err := cluster.IssueToken(claims)
 	if err != nil {
 		return nil, "", err
 	}

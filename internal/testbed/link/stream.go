@@ -42,6 +42,11 @@ type HandshakePacer interface {
 	AdmitHandshake(now time.Duration, peerIndex int, port uint16, remote node.Endpoint, state *any, retry func(now time.Duration)) bool
 }
 
+// ResetObserver is a Receiver that is told when the other end has closed one of its connections.
+type ResetObserver interface {
+	NoteStreamReset(port uint16, remote node.Endpoint)
+}
+
 // streamKey names a connection as the host's program does: port is the program's own UDP port.
 type streamKey struct {
 	remote address
@@ -282,6 +287,9 @@ func (emulator *Emulator) deliverStreamPacket(now time.Duration, host *Host, pac
 		return
 	case packet.kind == resetKind:
 		delete(host.streams, connection.key)
+		if observer, isObserving := host.receiver.(ResetObserver); isObserving {
+			observer.NoteStreamReset(key.port, node.Endpoint{Address: key.remote.toAddrPort(), IsStream: true})
+		}
 	default:
 		connection.receiveAcknowledgment(now, packet)
 	}

@@ -67,6 +67,21 @@ func (server *serverProxy) AdmitHandshake(_ time.Duration, _ int, port uint16, r
 	return target.bridge.state == bridgeOpen
 }
 
+// NoteStreamReset implements link.ResetObserver. A handshake that stayed in the server's queue would take the turn of another.
+func (server *serverProxy) NoteStreamReset(port uint16, remote node.Endpoint) {
+	if closed := server.flows[flowKey{remote, port}]; closed != nil {
+		closed.bridge.writeLastOutput()
+		server.closeFlow(closed)
+	}
+}
+
+// writeLastOutput passes on the packets that preceded the end of the emulated connection, such as a goodbye.
+func (bridge *streamBridge) writeLastOutput() {
+	if bridge.state == bridgeOpen {
+		bridge.writeSocket()
+	}
+}
+
 // dialBridge returns a bridge whose real connection is opening.
 func (server *serverProxy) dialBridge(key flowKey) *streamBridge {
 	loop, path, tlsConfig := server.loop, streamwire.IngestStreamPath, server.loop.worker.tlsConfig

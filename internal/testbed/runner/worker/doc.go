@@ -29,8 +29,8 @@
 //     sockets of its own.
 //
 //   - TCP of pages and of the fallback: The link model's TCP between attendee and proxy, which counts TLS bytes, and a
-//     real WebSocket with TLS between proxy and server. The emulated handshake waits for the real one, and each
-//     connection ends within a second of the other.
+//     real WebSocket with TLS between proxy and server. The emulated handshake waits for the real one. The real
+//     connection ends with the emulated one, and that within a second of the real one.
 //
 //   - Addresses: Emulated public addresses map one-to-one into 127.32.0.0 and above. A proxy sends to the server from
 //     exactly those, so the server observes NATs and sites as it would outside.
@@ -60,5 +60,5 @@
 // worker 0's clock four times a second, so the machines' own clocks need not agree.
 // Workers do not authenticate each other: use a private network.
 //
-// A server's worker needs a file descriptor for each attendee address that reaches each of its ports.
+// A server's worker needs a file descriptor for each connection and each UDP session of an attendee.
 package worker

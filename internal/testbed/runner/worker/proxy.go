@@ -26,8 +26,10 @@ const (
 	flowTimeout = 30 * time.Second
 	// probeFlowTimeout applies to a flow of at most maxProbeCount packets, which is too few for a session.
 	// Every attendee probes all servers of its region, and uses two.
-	probeFlowTimeout  = 5 * time.Second
-	maxProbeCount     = 2
+	probeFlowTimeout = 5 * time.Second
+	maxProbeCount    = 2
+	// stunFlowTimeout applies to a flow of unanswered STUN requests. The client repeats them sooner.
+	stunFlowTimeout   = 2 * time.Second
 	flowSweepInterval = time.Second
 	// maxSweepCount flows take up to 2 ms to close.
 	maxSweepCount = 64
@@ -61,8 +63,10 @@ func (flow *flow) hasEnded(now time.Duration) bool {
 		return flow.bridge.hasEnded()
 	}
 	// Each of a page's peer connections asks from another port, so these would be most of the descriptors.
-	isAnsweredSTUN := flow.stunCount > 0 && flow.stunCount == flow.packetCount && flow.replyCount >= flow.stunCount
-	return isAnsweredSTUN || flow.lastUse < now-flowTimeout || flow.packetCount <= maxProbeCount && flow.lastUse < now-probeFlowTimeout
+	if flow.stunCount > 0 && flow.stunCount == flow.packetCount {
+		return flow.replyCount >= flow.stunCount || flow.lastUse < now-stunFlowTimeout
+	}
+	return flow.lastUse < now-flowTimeout || flow.packetCount <= maxProbeCount && flow.lastUse < now-probeFlowTimeout
 }
 
 // serverProxy connects a server process to its host in the link model. Only its loop uses it.

@@ -76,15 +76,15 @@ type serverProxy struct {
 	host      *link.Host
 	process   *serverProcess
 	flows     map[flowKey]*flow
-	// flowList has the values of flows. The sweep has checked those from sweepIndex on.
-	flowList   []*flow
-	sweepIndex int
+	// flowList has the values of flows. The sweep began at sweepLength, and has checked those from sweepIndex on.
+	flowList                []*flow
+	sweepLength, sweepIndex int
 	// waitingBridges holds the bridges that have output or do not read.
 	waitingBridges []*streamBridge
 	// bridgeInput and bridgePackets are the bridges' scratch space.
-	bridgeInput                   []byte
-	bridgePackets                 []native.Packet
-	lastSweepTime, nextSampleTime time.Duration
+	bridgeInput                    []byte
+	bridgePackets                  []native.Packet
+	sweepStartTime, nextSampleTime time.Duration
 	// uploadedBytes is the count of host, for the first proxy.
 	uploadedBytes atomic.Int64
 }
@@ -203,15 +203,13 @@ func (server *serverProxy) maintainFlows() {
 
 // sweepFlows checks each flow once in about flowSweepInterval. All at once would delay the packets of 4,000 pages by over 10 ms.
 func (server *serverProxy) sweepFlows(now time.Duration) {
-	elapsed := min(now-server.lastSweepTime, flowSweepInterval)
-	count := min(int(time.Duration(len(server.flowList))*elapsed/flowSweepInterval), maxSweepCount)
-	if count > 0 || elapsed < 0 {
-		server.lastSweepTime = now
+	if elapsed := now - server.sweepStartTime; server.sweepIndex == 0 && (elapsed >= flowSweepInterval || elapsed < 0) {
+		server.sweepStartTime, server.sweepIndex, server.sweepLength = now, len(server.flowList), len(server.flowList)
 	}
-	for range count {
-		if server.sweepIndex == 0 || server.sweepIndex > len(server.flowList) {
-			server.sweepIndex = len(server.flowList)
-		}
+	server.sweepIndex = min(server.sweepIndex, len(server.flowList))
+	remainingTime := max(server.sweepStartTime+flowSweepInterval-now, 0)
+	endIndex := max(int(time.Duration(server.sweepLength)*remainingTime/flowSweepInterval), server.sweepIndex-maxSweepCount)
+	for server.sweepIndex > endIndex {
 		if server.sweepIndex--; server.flowList[server.sweepIndex].hasEnded(now) {
 			server.closeFlow(server.flowList[server.sweepIndex])
 		}

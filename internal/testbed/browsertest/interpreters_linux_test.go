@@ -150,10 +150,11 @@ func TestInterpretersHandOverAndTheReplayHasBoth(t *testing.T) {
 	})
 	waitUntil(t, func() error {
 		var status console.ReplayStatus
-		if err := client.Call(t.Context(), http.MethodGet, "console/replays/all-hands", nil, &status); err != nil || status.CopyCount != 2 {
-			return fmt.Errorf("the replay's status is %+v with error %v, expected 2 copies", status, err)
+		err := client.Call(t.Context(), http.MethodGet, "console/replays/all-hands", nil, &status)
+		if err == nil && status.CopyCount != 2 {
+			err = fmt.Errorf("the replay's status is %+v, expected 2 copies", status)
 		}
-		return nil
+		return err
 	})
 	viewer = browser.openPage(link, toneGainsScript)
 	viewer.waitForTrue(`document.querySelector("#sound-language")?.value === "es" && video.readyState >= 2`)

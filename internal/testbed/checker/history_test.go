@@ -215,6 +215,7 @@ func (h *history) recordFrame(frame *sentFrame) {
 }
 
 func (h *history) publishFrame(speaker media.SpeakerID, frame media.Frame) error {
+	frame.Language = h.plan.Speakers[speaker-1].Language
 	bodies, err := media.SplitFrame(frame, 0)
 	stream := media.StreamID{Epoch: media.NewEpoch(5, 3), Speaker: speaker, Kind: frame.Kind}
 	sent := &sentFrame{PlayedFrame: media.PlayedFrame{Stream: stream, FirstCounter: h.counters[stream]}, captureTime: time.Duration(frame.CaptureTime), bodies: bodies, byteCount: int64(len(frame.Payload))}

@@ -10,6 +10,7 @@ import (
 	"example.com/meshrelay/internal/app/monitor"
 	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/protocol/control"
+	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/protocol/media/stripe"
 	"example.com/meshrelay/internal/protocol/wire/speakerwire"
 	"example.com/meshrelay/internal/recording"
@@ -122,7 +123,13 @@ func (server *Server) GetIngestStatus() ingest.Status {
 	defer server.mutex.Unlock()
 	snapshot := control.NewSnapshot(Meeting, false, actions...)
 	snapshot.Erasures = server.erasures
-	return ingest.Status{IsReady: server.unreadyReason == "", UnreadyReason: server.unreadyReason, Control: snapshot, Recording: store.Status{Health: server.health}}
+	status := ingest.Status{IsReady: server.unreadyReason == "", UnreadyReason: server.unreadyReason, Control: snapshot, Recording: store.Status{Health: server.health}}
+	for _, speaker := range snapshot.GetSpeakers() {
+		if speaker.Language != media.OriginalLanguage {
+			status.Speakers = append(status.Speakers, ingest.SpeakerStatus{SpeakerState: speaker})
+		}
+	}
+	return status
 }
 
 // SetErasures sets the erasures of this server alone.

@@ -31,9 +31,9 @@ func (plan *Plan) addLanguages() {
 			}
 		}
 		shuffleSlice(random, attendees)
-		weights := make([]float64, len(languages))
-		for index, language := range languages {
-			weights[index] = language.Shares[region]
+		var weights []float64
+		for _, language := range languages {
+			weights = append(weights, language.Shares[region])
 		}
 		for index, count := range apportionCount(len(attendees), append(weights, max(1-sumWeights(weights), 0)))[:len(languages)] {
 			for _, attendee := range attendees[:count] {

@@ -47,8 +47,10 @@ type Builder struct {
 	signer       uint8
 	clockID      uint16
 	audio, video []pendingChunk
-	// interpreted waits for the speakers' audio as video does, so that interpreters add no manifests.
+	// interpreted waits for the speakers' audio as video does, so that interpreters add no manifests. Its first deferredCount
+	// chunks did not fit the last manifest.
 	interpreted   []pendingChunk
+	deferredCount int
 	text          []byte
 	lastEnd       clock.Instant
 	lastChunkTime clock.Instant
@@ -111,9 +113,11 @@ func (builder *Builder) GetNextDeadline() clock.Instant {
 	}
 }
 
-// SealBatches signs all queued chunks, audio first, into as few manifests as hold them.
+// SealBatches signs the queued chunks, audio first, into as few manifests as hold them. Interpreters' chunks that would need one more
+// wait for one call, since every attendee receives and verifies each manifest, and six languages nearly fill one.
 func (builder *Builder) SealBatches(now clock.Instant) []*Batch {
-	queue := slices.Concat(builder.audio, builder.interpreted, builder.video)
+	deferred, deferrable := builder.interpreted[:builder.deferredCount], builder.interpreted[builder.deferredCount:]
+	queue := slices.Concat(builder.audio, deferred, builder.video, deferrable)
 	builder.audio, builder.interpreted, builder.video = builder.audio[:0], builder.interpreted[:0], builder.video[:0]
 	if len(queue) > 0 {
 		builder.lastChunkTime = now
@@ -123,7 +127,7 @@ func (builder *Builder) SealBatches(now clock.Instant) []*Batch {
 	}
 	builder.isIdle, builder.isBatched = now.Sub(builder.lastChunkTime) >= idleDelay, builder.shouldBatch
 	var batches []*Batch
-	for len(queue) > 0 || len(builder.text) > 0 || batches == nil {
+	for len(queue) > len(deferrable) || len(builder.text) > 0 || batches == nil {
 		end := max(truncateTime(now), builder.lastEnd.Add(TimeUnit))
 		batch := &Batch{Manifest: Manifest{
 			Signer: builder.signer, IsIdle: builder.isIdle, IsBatched: builder.isBatched, Allowance: builder.allowance, ClockID: builder.clockID,
@@ -137,6 +141,7 @@ func (builder *Builder) SealBatches(now clock.Instant) []*Batch {
 		batch.Encoded = append(unsigned, builder.primitives.SignMessage(builder.signingKey, unsigned)...)
 		batches, builder.lastEnd = append(batches, batch), end
 	}
+	builder.interpreted, builder.deferredCount = append(builder.interpreted, queue...), len(queue)
 	return batches
 }
 

@@ -120,3 +120,34 @@ func FuzzSelectionOfAnAcceptedManifestParses(f *testing.F) {
 		}
 	})
 }
+
+func TestLanguagesThatOverflowAManifestWaitForOneMore(t *testing.T) {
+	const frameCount, languageCount, interval = 100, 7, 20 * time.Millisecond
+	builder, manifestCount, nextCounters := newBuilder(), 0, map[media.StreamID]uint32{}
+	for frame := range uint32(frameCount + 1) {
+		now := startTime.Add(time.Duration(frame+1) * interval)
+		builder.AddChunk(media.Chunk{Stream: audioStream, Counter: frame, Body: make([]byte, 128)}, 0, now)
+		for language := media.Language(1); language <= languageCount && frame < frameCount; language++ {
+			stream := media.StreamID{Epoch: 1, Speaker: 100 + media.SpeakerID(language), Kind: media.Audio}
+			builder.AddInterpretedChunk(media.Chunk{Stream: stream, Counter: frame, Body: make([]byte, 128)}, language, now)
+		}
+		for _, batch := range builder.SealBatches(now) {
+			manifestCount++
+			listHeldLanguages(t, &batch.Manifest)
+			for _, run := range batch.Manifest.Runs {
+				if run.FirstCounter != nextCounters[run.Stream] || run.FirstCounter+1 < frame || run.Stream == audioStream && run.FirstCounter != frame {
+					t.Fatalf("call %d has %v counter %d, expected counter %d, and a delay of one call only for an interpreter", frame, run.Stream, run.FirstCounter, nextCounters[run.Stream])
+				}
+				nextCounters[run.Stream]++
+			}
+		}
+	}
+	for stream, count := range nextCounters {
+		if count < frameCount {
+			t.Errorf("%v has %d chunks in the manifests, expected %d", stream, count, frameCount)
+		}
+	}
+	if len(nextCounters) != languageCount+1 || manifestCount > frameCount*12/10 {
+		t.Errorf("%d streams took %d manifests, expected %d in at most %d", len(nextCounters), manifestCount, languageCount+1, frameCount*12/10)
+	}
+}

@@ -9,9 +9,9 @@ import (
 	"example.com/meshrelay/internal/protocol/wire"
 )
 
-// maxUnservedDuration is how long after its primary's last Status an attendee plays what the other region signs. That region can lack
-// an off-air command of the primary's. It is the 10 s within which a removal reaches an attendee, less a delayed Status and a manifest.
-const maxUnservedDuration = 9500 * time.Millisecond
+// minUnservedTimeout is how long after its primary's last Status an attendee of a small region plays what the other region signs. That
+// can lack an off-air command of the primary's. It is the 10 s within which a removal reaches an attendee, less a delayed Status and a manifest.
+const minUnservedTimeout = 9500 * time.Millisecond
 
 // signerFilter rejects the manifests that a server has signed while it lacked an off-air command of the attendee's own server.
 // It outlasts a change of the primary, whose first Status is a round trip away.
@@ -37,16 +37,24 @@ func (filter *signerFilter) rejectsManifest(signer uint8, start clock.Instant) b
 	return filter.uninformedServers.Contains(signer) || filter.informedServers.Contains(signer) && start < filter.informedTime
 }
 
-// primaryStatus is the sender and the arrival of the last Status of a primary. It outlasts a change of the timeline.
-type primaryStatus struct {
-	server uint8
-	// time is 0 before the first.
-	time clock.Instant
+// servingRegion is the region of the last primary that sent a Status. It outlasts a change of the timeline.
+type servingRegion struct {
+	isFallback bool
+	// deadline ends the other region's manifests. It is 0 before the first Status.
+	deadline clock.Instant
 }
 
-// excludesManifest applies maxUnservedDuration to the arguments of rejectsManifest.
-func (last primaryStatus) excludesManifest(signer uint8, start clock.Instant) bool {
-	return last.time != 0 && start.Sub(last.time) > maxUnservedDuration && deployment.IsFallbackServer(signer) != deployment.IsFallbackServer(last.server)
+// noteServingRegion follows a Status of primary. The deadline allows for the time for which a large region's attendees are meant to
+// get no Status, and for the longest spread of their handshakes in getDialTime.
+func (attendee *Attendee) noteServingRegion(primary *serverLink) {
+	connection := &attendee.connection
+	timeout := minUnservedTimeout + connection.allowance.getStatusInterval() - reportInterval + 4*connection.redialSpread
+	connection.servingRegion = servingRegion{isFallback: deployment.IsFallbackServer(primary.cell.Server), deadline: attendee.now.Add(timeout)}
+}
+
+// excludesManifest takes the arguments of rejectsManifest.
+func (region servingRegion) excludesManifest(signer uint8, start clock.Instant) bool {
+	return region.deadline != 0 && start > region.deadline && deployment.IsFallbackServer(signer) != region.isFallback
 }
 
 // handleUninformedServers follows the primary. Until that has answered, the backup can add servers.
@@ -73,7 +81,7 @@ func (handler eventHandler) AcceptsManifest(signer uint8, start clock.Instant) b
 	switch {
 	case link.isEstablished() && link.cell.Server == signer:
 		return true
-	case connection.primaryStatus.excludesManifest(signer, start):
+	case connection.servingRegion.excludesManifest(signer, start):
 		return false
 	case !connection.signers.rejectsManifest(signer, start) || !link.isEstablished():
 		return true

@@ -19,7 +19,11 @@ Its neighbors hear the speaker within the promise.
 **Fix.** From 9.5 s after its primary's last `Status`, an attendee accepts only the manifests of that server's region, and those of a server to which it has a session. The marked test now has no muted frame, for agents and pages.
 The first version kept that time in the filter of signers, which the loss of all servers resets, and changed nothing.
 
-**Cost.** If its region is really lost, an attendee that has no session in the fallback region after those 9.5 s has no media until it gets one. It cannot tell that loss from a partition.
+**Regression of that fix.** No test noticed it. In `region-outage` with only its 4,000 pages of `us-west`, 1,770 pages rejected their neighbors' media, and 98.87% of the audio was on time against a target of 99.9%.
+Such pages get a `Status` only every 10 s, and spread their handshakes on purpose. The last had its first one from the fallback region 18 s after the previous one.
+The timeout now also has the `Status` interval beyond a second, and four times the spread. Both are near 0 in a small region.
+
+**Cost.** In a large region the bound is longer than the checker's 10 s, and no test checks it there. An attendee that is still without a session then has no media until it gets one: it cannot tell its region's loss from a partition.
 
 ## What the export's exemptions excuse
 

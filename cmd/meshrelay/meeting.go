@@ -26,14 +26,15 @@ const (
 )
 
 type meetingCommand struct {
-	List      meetingListCommand      `cmd:"" help:"List the meetings."`
-	Create    meetingCreateCommand    `cmd:"" help:"Add a meeting."`
-	Schedule  meetingScheduleCommand  `cmd:"" help:"Change a meeting's start or title."`
-	Brand     meetingBrandCommand     `cmd:"" help:"Change a meeting's logo, color or waiting image."`
-	Start     meetingStartCommand     `cmd:"" help:"Open a meeting for its participants now. A producer then goes live."`
-	End       meetingEndCommand       `cmd:"" help:"End the current meeting for good."`
-	Delete    meetingDeleteCommand    `cmd:"" help:"Delete a meeting with its recording and report."`
-	Retention meetingRetentionCommand `cmd:"" help:"Delete each meeting some days after its end."`
+	List        meetingListCommand        `cmd:"" help:"List the meetings."`
+	Create      meetingCreateCommand      `cmd:"" help:"Add a meeting."`
+	Rebroadcast meetingRebroadcastCommand `cmd:"" help:"Add a meeting that plays a published replay by itself."`
+	Schedule    meetingScheduleCommand    `cmd:"" help:"Change a meeting's start or title."`
+	Brand       meetingBrandCommand       `cmd:"" help:"Change a meeting's logo, color or waiting image."`
+	Start       meetingStartCommand       `cmd:"" help:"Open a meeting for its participants now. A producer then goes live."`
+	End         meetingEndCommand         `cmd:"" help:"End the current meeting for good."`
+	Delete      meetingDeleteCommand      `cmd:"" help:"Delete a meeting with its recording and report."`
+	Retention   meetingRetentionCommand   `cmd:"" help:"Delete each meeting some days after its end."`
 }
 
 // meetingFlags name a meeting and its servers.
@@ -90,6 +91,9 @@ func (command *meetingListCommand) Run(ctx context.Context) error {
 		if meeting.IsCurrent {
 			meeting.State += " (current)"
 		}
+		if meeting.Source != "" {
+			meeting.Title += fmt.Sprintf(" (rebroadcast of %s for %s)", meeting.Source, describeRegions(meeting.Regions))
+		}
 		_, _ = fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", meeting.Name, meeting.State, formatLocalTime(meeting.StartTime), formatLocalTime(meeting.EndTime), meeting.Title)
 	}
 	_, _ = fmt.Fprintf(table, "\n%s\n", describeRetention(list.RetentionDays))
@@ -143,14 +147,17 @@ func (flags *meetingChangeFlags) getChange() (change console.MeetingChange, note
 	return change, note
 }
 
+func describeCreation(name, note string) string {
+	return fmt.Sprintf("Created meeting %s.%s Issue its links with:\n  meshrelay token DIR --meeting %[1]s --csv FILE\n"+
+		"With sign-in, send everyone SERVER_URL/sign-in?meeting=%[1]s", name, note)
+}
+
 type meetingCreateCommand struct{ meetingChangeFlags }
 
 // Run creates the meeting, and says how to issue its links.
 func (command *meetingCreateCommand) Run(ctx context.Context) error {
 	change, note := command.getChange()
-	result := fmt.Sprintf("Created meeting %s.%s Issue its links with:\n  meshrelay token DIR --meeting %[1]s --csv FILE\n"+
-		"With sign-in, send everyone SERVER_URL/sign-in?meeting=%[1]s", command.Name, note)
-	return command.giveCommand(ctx, result, func(client console.Client) (console.CommandOutcome, error) {
+	return command.giveCommand(ctx, describeCreation(command.Name, note), func(client console.Client) (console.CommandOutcome, error) {
 		return client.CreateMeeting(ctx, command.Name, change)
 	})
 }

@@ -15,7 +15,7 @@ import (
 
 // serverAccessFlags say how an operator's command reaches the running servers.
 type serverAccessFlags struct {
-	Link       string `arg:"" optional:"" env:"MESHRELAY_LINK" help:"An operator's link; for a recording also a producer's. Other users of this machine can read an argument, but not the variable."`
+	Link       string `arg:"" optional:"" env:"MESHRELAY_LINK" help:"An operator's link; for a recording or a rebroadcast also a producer's. Other users of this machine can read an argument, but not the variable."`
 	Deployment string `placeholder:"FILE|URL" help:"A deployment.yaml, or a server that publishes it and takes the command. The default is the link's server."`
 	CAFile     string `name:"ca-file" type:"path" placeholder:"FILE" help:"PEM certificates to trust besides the system's."`
 }

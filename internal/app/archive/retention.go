@@ -15,7 +15,7 @@ import (
 const retentionAudience = "(retention)"
 
 // IssueRetentionToken returns a token for DeleteMeeting, signed with the key of the server with name. It permits only the deletion of
-// a meeting whose retention has passed.
+// a meeting for which control.Schedule.IsDueForDeletion is true.
 func IssueRetentionToken(key ed25519.PrivateKey, name string) (string, error) {
 	return issueServerToken(key, name, retentionAudience, refillTokenLifetime)
 }
@@ -35,7 +35,8 @@ func (api handler) requireDeletionAccess(next func(http.ResponseWriter, *http.Re
 		if snapshot == nil {
 			return httpapi.ErrUnavailable
 		}
-		if meeting, _ := snapshot.Schedule.FindMeeting(request.PathValue("meeting")); !snapshot.Schedule.IsExpired(time.Now(), meeting.EndTime) {
+		isDeleted := func(name string) bool { return IsMeetingDeleted(api.Files, name) }
+		if meeting, _ := snapshot.Schedule.FindMeeting(request.PathValue("meeting")); !snapshot.Schedule.IsDueForDeletion(time.Now(), meeting, isDeleted) {
 			return httpapi.NewProblem(http.StatusConflict, "the retention of meeting %q has not passed on this server", meeting.Name)
 		}
 		return next(writer, request, claims)

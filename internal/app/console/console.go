@@ -100,7 +100,9 @@ type Config struct {
 	Choices ChoiceStore
 	// GetReplayCopy is replay.Library.GetStatus.
 	GetReplayCopy func(state control.ReplayState) replay.CopyStatus
-	Logger        *slog.Logger
+	// FindReplayFiles is replay.Library.FindFiles.
+	FindReplayFiles func(state control.ReplayState) (files replay.Files, isStored bool)
+	Logger          *slog.Logger
 }
 
 // Console is one server's console.
@@ -112,6 +114,7 @@ type Console struct {
 	recorder *statistics.Recorder
 	// guestRecorders has a recorder for the index of each region whose fallback region is this server's.
 	guestRecorders map[int]*statistics.Recorder
+	replayViewers  *statistics.ViewerLog
 	store          *statistics.Store
 	// latest is nil before the first sample.
 	latest  atomic.Pointer[localState]
@@ -152,6 +155,7 @@ func New(consoleConfig Config) *Console {
 	for _, region := range console.Deployment.ListGuestRegions(int(console.ID.Region)) {
 		console.guestRecorders[region] = console.recorder.NewGuestRecorder(console.Deployment.Regions[region].Name)
 	}
+	console.replayViewers = statistics.NewViewerLog(console.self.region, console.self.Name)
 	console.store = statistics.OpenStore(console.Directory, console.Logger)
 	return console
 }
@@ -230,7 +234,7 @@ func (console *Console) saveOwnPart() error {
 	if err := console.RemoveDeletedReports(); err != nil {
 		return err
 	}
-	var err error
+	err := console.saveReplayViewers()
 	for _, recorder := range console.listRecorders() {
 		if console.store.IsNewer(recorder.GetHeader()) {
 			err = cmp.Or(err, console.store.SavePart(recorder.GetPart(statistics.Projection{})))

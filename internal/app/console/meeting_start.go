@@ -51,7 +51,7 @@ func (console *Console) prepareRequestedStart(command meetingCommand) (control.A
 	if command.isCurrent() {
 		return control.Action{}, httpapi.NewProblem(http.StatusConflict, "the servers already run meeting %q", command.meeting.Name)
 	}
-	return console.prepareStart(command.request.Context(), command.snapshot, command.meeting, body.IsForced)
+	return console.prepareStart(command.request.Context(), command.snapshot, command.meeting, body.IsForced && !command.meeting.IsRebroadcast())
 }
 
 // prepareStart returns the action that starts meeting, unless a server would lose a meeting that is in use.
@@ -91,7 +91,7 @@ func (console *Console) checkStart(results []peerResult[occupancy], snapshot *co
 	canForce, hasUnknownRegion := false, false
 	refuseStart := func(format string, arguments ...any) error {
 		detail := fmt.Sprintf("meeting %q cannot start, since %s", meeting.Name, fmt.Sprintf(format, arguments...))
-		return &httpapi.Problem{Status: http.StatusConflict, Detail: detail, Extensions: map[string]any{"can_force": canForce, "can_end_live_meeting": hasUnknownRegion}}
+		return &httpapi.Problem{Status: http.StatusConflict, Detail: detail, Extensions: map[string]any{"can_force": canForce && !meeting.IsRebroadcast(), "can_end_live_meeting": hasUnknownRegion}}
 	}
 	silentNames, participantCount := make([][]string, len(console.Deployment.Regions)), 0
 	for _, result := range results {

@@ -46,6 +46,9 @@ type MeetingEntry struct {
 	EndTime   time.Time `json:"end_time,omitzero"`
 	// Revision changes when the meeting opens, goes live, is set aside or ends. A planned meeting's is valid for one run of one server.
 	Revision string `json:"revision"`
+	// Source is the meeting whose replay a rebroadcast plays. Regions has its chosen regions, or none if all are chosen.
+	Source  string   `json:"source,omitempty"`
+	Regions []string `json:"regions,omitempty"`
 }
 
 // MeetingChange creates or changes a meeting. A nil field stays as it is, and a zero StartTime removes the start.
@@ -106,10 +109,14 @@ func (console *Console) listMeetings() (any, error) {
 	if snapshot == nil {
 		return nil, httpapi.ErrUnavailable
 	}
+	return console.describeMeetings(snapshot), nil
+}
+
+func (console *Console) describeMeetings(snapshot *control.Snapshot) MeetingList {
 	describeMeeting := func(meeting control.MeetingState, state string) MeetingEntry {
 		return MeetingEntry{
 			Name: meeting.Name, Title: console.GetTitle(meeting), State: state, StartTime: meeting.StartTime, EndTime: meeting.EndTime,
-			Revision: console.getMeetingRevision(snapshot, meeting),
+			Revision: console.getMeetingRevision(snapshot, meeting), Source: meeting.Rebroadcast.Source, Regions: meeting.Rebroadcast.ListRegions(),
 		}
 	}
 	var planned, ended []MeetingEntry
@@ -133,7 +140,7 @@ func (console *Console) listMeetings() (any, error) {
 	if meeting.IsDeleted && snapshot.Phase == control.Ended {
 		current.State = DeletedState
 	}
-	return MeetingList{Meetings: slices.Concat([]MeetingEntry{current}, planned, ended), RetentionDays: snapshot.Schedule.RetentionDays}, nil
+	return MeetingList{Meetings: slices.Concat([]MeetingEntry{current}, planned, ended), RetentionDays: snapshot.Schedule.RetentionDays}
 }
 
 // actionBuilder returns the action of a request, or its refusal.
@@ -181,17 +188,30 @@ func requireListedOrDeleted(buildAction actionBuilder) actionBuilder {
 	}
 }
 
-// createMeeting refuses a name that has been in use, since the old links and commands would apply to the new meeting.
-func (console *Console) createMeeting(command meetingCommand) (control.Action, error) {
-	name := command.meeting.Name
+// checkNewName refuses a name that has been in use, since the old links and commands would apply to the new meeting.
+func (console *Console) checkNewName(snapshot *control.Snapshot, name string) error {
 	if err := config.CheckName("name", name); err != nil {
-		return control.Action{}, httpapi.NewProblem(http.StatusBadRequest, "%v", err)
+		return httpapi.NewProblem(http.StatusBadRequest, "%v", err)
 	}
 	isNamesake := func(other control.MeetingState) bool { return strings.EqualFold(other.Name, name) }
-	if strings.EqualFold(name, command.snapshot.Meeting) || slices.ContainsFunc(command.snapshot.Schedule.Meetings, isNamesake) || console.HasControlLog(name) {
-		return control.Action{}, httpapi.NewProblem(http.StatusConflict, "the name %q is or has been in use, expected a new one", name)
+	if strings.EqualFold(name, snapshot.Meeting) || slices.ContainsFunc(snapshot.Schedule.Meetings, isNamesake) || console.HasControlLog(name) {
+		return httpapi.NewProblem(http.StatusConflict, "the name %q is or has been in use, expected a new one", name)
 	}
-	command.meeting = control.MeetingState{Name: name}
+	return nil
+}
+
+func checkStartTime(startTime time.Time) error {
+	if now := time.Now(); startTime.Before(now.Add(-time.Minute)) || startTime.After(now.AddDate(maxScheduleYears, 0, 0)) {
+		return httpapi.NewProblem(http.StatusBadRequest, "the start is %s, expected a time within the next %d years", httpapi.FormatTime(startTime), maxScheduleYears)
+	}
+	return nil
+}
+
+func (console *Console) createMeeting(command meetingCommand) (control.Action, error) {
+	if err := console.checkNewName(command.snapshot, command.meeting.Name); err != nil {
+		return control.Action{}, err
+	}
+	command.meeting = control.MeetingState{Name: command.meeting.Name}
 	return console.changeMeeting(command)
 }
 
@@ -200,7 +220,7 @@ func (console *Console) changeMeeting(command meetingCommand) (control.Action, e
 	if err := httpapi.ReadJSON(command.writer, command.request, &change); err != nil {
 		return control.Action{}, err
 	}
-	meeting, now := command.meeting, time.Now()
+	meeting := command.meeting
 	if change.Title != nil {
 		meeting.Title = strings.Join(strings.Fields(*change.Title), " ")
 	}
@@ -214,9 +234,10 @@ func (console *Console) changeMeeting(command meetingCommand) (control.Action, e
 			meeting.Title, len(meeting.Title), control.MaxNameBytes)
 	case isNewTime && (meeting.HasEnded() || command.isCurrent() && command.snapshot.Phase == control.Ended):
 		return control.Action{}, httpapi.NewProblem(http.StatusConflict, "meeting %q has ended, and cannot be resumed", meeting.Name)
-	case isNewTime && (meeting.StartTime.Before(now.Add(-time.Minute)) || meeting.StartTime.After(now.AddDate(maxScheduleYears, 0, 0))):
-		return control.Action{}, httpapi.NewProblem(http.StatusBadRequest, "the start is %s, expected a time within the next %d years",
-			httpapi.FormatTime(meeting.StartTime), maxScheduleYears)
+	case isNewTime:
+		if err := checkStartTime(meeting.StartTime); err != nil {
+			return control.Action{}, err
+		}
 	}
 	action := control.Action{Kind: control.ScheduleMeeting, Meeting: meeting.Name, Text: meeting.Title}
 	if !meeting.StartTime.IsZero() {

@@ -119,6 +119,7 @@ func (console *Console) runPartHandover(ctx context.Context) {
 
 // HandOverParts returns once each sibling has copied this server's Parts from its memory, or has failed to, or ctx ends.
 func (console *Console) HandOverParts(ctx context.Context) {
+	_ = console.saveReplayViewers() // runSaver reports a failure.
 	copyProcedure.callAll(ctx, console, console.listSiblings(), console.self.Name)
 }
 

@@ -43,6 +43,8 @@ type ReplayStatus struct {
 	CopyCount      int      `json:"copy_count"`
 	SentBytes      uint64   `json:"sent_bytes"`
 	LackingServers []string `json:"lacking_servers,omitempty"`
+	// Rebroadcasts has the meetings that play this replay.
+	Rebroadcasts []MeetingEntry `json:"rebroadcasts,omitempty"`
 }
 
 var replayProcedure = procedure[control.ReplayState, replay.CopyStatus]{
@@ -72,6 +74,8 @@ func (console *Console) mountReplayRoutes(mux *http.ServeMux) {
 		return control.Action{Kind: control.WithdrawReplay, Meeting: command.meeting.Name}, nil
 	})))
 	mountRoute(http.MethodPost, "/removals", console.serveMeetingCommand(requireListed(prepareViewerRemoval)))
+	mountRoute(http.MethodPost, "/rebroadcasts/{rebroadcast}", console.serveMeetingCommand(requireListed(console.prepareRebroadcast)))
+	mountRoute(http.MethodDelete, "/rebroadcasts/{rebroadcast}", console.serveMeetingCommand(prepareRebroadcastCancellation))
 	replayProcedure.mountHandler(console, mux)
 }
 
@@ -87,6 +91,9 @@ func (console *Console) preparePublication(command meetingCommand) (action contr
 	name := command.meeting.Name
 	if !command.meeting.HasEnded() && (!command.isCurrent() || command.snapshot.Phase != control.Ended) {
 		return action, httpapi.NewProblem(http.StatusConflict, "meeting %q has not ended; end it before you publish its replay", name)
+	}
+	if command.meeting.IsRebroadcast() { // A withdrawal of its source would not reach this copy.
+		return action, httpapi.NewProblem(http.StatusConflict, "meeting %q is a rebroadcast, expected its source %q", name, command.meeting.Rebroadcast.Source)
 	}
 	if console.isRecordingGone(command.snapshot, command.meeting) {
 		return action, httpapi.NewProblem(http.StatusConflict, "the recording of meeting %q is deleted or past its retention", name)
@@ -131,6 +138,7 @@ func (console *Console) serveReplayStatus(writer http.ResponseWriter, request *h
 	case meeting.Replay.IsRequested():
 		status = console.collectReplayStatus(request.Context(), meeting.Replay)
 	}
+	status.Rebroadcasts = slices.DeleteFunc(console.describeMeetings(snapshot).Meetings, func(entry MeetingEntry) bool { return entry.Source != meeting.Name })
 	httpapi.WriteJSON(writer, status)
 	return nil
 }

@@ -14,16 +14,16 @@ import (
 )
 
 // canRead reports whether claims permit the reports of period. Only the current meeting's removals are
-// known, so earlier meetings need an operator.
-func canRead(claims auth.Claims, period statistics.Period) bool {
-	return claims.Role == auth.Operator || claims.Meeting == period.Meeting
+// known, so earlier meetings need an operator, except the source of a rebroadcast.
+func (console *Console) canRead(claims auth.Claims, period statistics.Period) bool {
+	return claims.Role == auth.Operator || claims.Meeting == period.Meeting || period.Meeting == console.period.Meeting && console.getMeetingControl().IsSourceTeam(&claims)
 }
 
 // readPeriod returns the period that the query names. The default is the current meeting.
 func (console *Console) readPeriod(request *http.Request, claims auth.Claims) (statistics.Period, error) {
 	query := request.URL.Query()
 	period := statistics.Period{Meeting: cmp.Or(query.Get("meeting"), console.period.Meeting), Rehearsal: query.Get("rehearsal")}
-	if !canRead(claims, period) {
+	if !console.canRead(claims, period) {
 		return period, httpapi.NewProblem(http.StatusForbidden, "meeting is %q, expected the token's meeting %q or an operator's token", period.Meeting, claims.Meeting)
 	}
 	return period, nil
@@ -45,13 +45,13 @@ func (console *Console) serveReportList(writer http.ResponseWriter, request *htt
 		if startTime, err := time.Parse(rehearsalIDLayout, id.Rehearsal); err == nil { // Also one that nobody joined is the latest.
 			start = startTime.Unix()
 		}
-		if start != 0 && canRead(claims, id.Period) {
+		if start != 0 && console.canRead(claims, id.Period) {
 			entries[id.Period] = reportEntry{Period: id.Period, Start: min(start, cmp.Or(entries[id.Period].Start, start))}
 		}
 	}
 	for key := range listing.lost {
 		period := statistics.Period{Meeting: key.GetMeeting()}
-		if canRead(claims, period) {
+		if console.canRead(claims, period) {
 			entries[period] = reportEntry{Period: period, Start: entries[period].Start}
 		}
 	}

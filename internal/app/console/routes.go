@@ -141,6 +141,7 @@ func (console *Console) serveSession(writer http.ResponseWriter, _ *http.Request
 		"meeting": console.period.Meeting, "title": console.GetTitle(meeting), "subject": claims.Subject, "role": claims.Role, "cap_share": console.Deployment.Settings.Egress.Cap,
 		"server_urls": console.Deployment.GetServerURLs(), "region_names": console.Deployment.GetRegionNames(),
 		"reasons": statistics.GetReasons(), "max_banner_bytes": control.MaxBannerBytes, "connectivity": console.getConnectivity(),
+		"rebroadcast_source": snapshot.Rebroadcast.Source, "link_meeting": claims.Meeting,
 		"expires_in_ms": httpapi.GetRemainingMs(claims.Expiry, time.Now()),
 	})
 	return nil

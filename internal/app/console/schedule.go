@@ -63,7 +63,7 @@ func (console *Console) RunSchedule(ctx context.Context) {
 				console.Logger.Warn("the schedule is delayed", "due_meeting", opening.Name, "current_meeting", status.Control.Meeting, "phase", status.Control.Phase)
 			}
 		}
-		err := errors.Join(console.endDeletedMeeting(status.Control), console.recordEnd(status.Control),
+		err := errors.Join(console.endDeletedMeeting(status.Control), console.endObstructingRebroadcast(status.Control), console.recordEnd(status.Control),
 			console.startDueMeeting(ctx, status.Control, &empty), console.deleteExpiredMeeting(ctx, status.Control))
 		if err == nil || ctx.Err() != nil {
 			lastFailure = ""
@@ -112,12 +112,20 @@ func findOpeningMeeting(snapshot *control.Snapshot, now time.Time) (due control.
 		// A switch since the opening time was this start, or an operator's decision against it.
 		openingTime := meeting.StartTime.Add(-OpeningLead)
 		isDue := !now.Before(openingTime) && now.Sub(meeting.StartTime) < maxOpeningDelay && (meeting.SwitchTime.Before(openingTime) || meeting.IsRescheduled)
-		isOpen := !meeting.IsDeleted && !meeting.HasEnded() && meeting.Name != snapshot.Meeting
-		if isDue && isOpen && (!isFound || meeting.StartTime.Before(due.StartTime)) {
+		isOpen := !meeting.IsDeleted && !meeting.Rebroadcast.IsWithdrawn && !meeting.HasEnded() && meeting.Name != snapshot.Meeting
+		if isDue && isOpen && (!isFound || hasPrecedence(meeting, due)) {
 			due, isFound = meeting, true
 		}
 	}
 	return due, isFound
+}
+
+// hasPrecedence reports whether meeting opens before other if both are due. A rebroadcast follows every ordinary meeting.
+func hasPrecedence(meeting, other control.MeetingState) bool {
+	if meeting.IsRebroadcast() != other.IsRebroadcast() {
+		return other.IsRebroadcast()
+	}
+	return meeting.StartTime.Before(other.StartTime)
 }
 
 func (console *Console) startDueMeeting(ctx context.Context, snapshot *control.Snapshot, empty *emptyPeriod) error {
@@ -154,7 +162,7 @@ func (console *Console) deleteExpiredMeeting(ctx context.Context, snapshot *cont
 		return len(held.Durable) > 0 && !held.IsDeleted
 	}
 	for _, meeting := range snapshot.Schedule.Meetings {
-		if !snapshot.Schedule.IsExpired(time.Now(), meeting.EndTime) || meeting.IsDeleted && !isRestored(meeting.Name) {
+		if !snapshot.Schedule.IsDueForDeletion(time.Now(), meeting, console.IsMeetingDeleted) || meeting.IsDeleted && !isRestored(meeting.Name) {
 			continue
 		}
 		token, err := archive.IssueRetentionToken(console.SigningKey, console.self.Name)
@@ -163,6 +171,9 @@ func (console *Console) deleteExpiredMeeting(ctx context.Context, snapshot *cont
 		}
 		if err == nil && !meeting.IsDeleted {
 			_, err = console.Server.SubmitAction(scheduleActor, control.Action{Kind: control.DeleteMeeting, Meeting: meeting.Name, Text: control.RecordingDeleted})
+		}
+		if err != nil && !snapshot.Schedule.IsExpired(time.Now(), meeting.EndTime) {
+			return fmt.Errorf("delete the rebroadcast %q of the deleted meeting %q: %w", meeting.Name, meeting.Rebroadcast.Source, err)
 		}
 		if err != nil {
 			return fmt.Errorf("apply the retention of %d days: %w", snapshot.Schedule.RetentionDays, err)

@@ -190,6 +190,7 @@ func (process *Server) Serve(ctx context.Context, drainTimeout time.Duration) er
 	process.startText(ctx)
 	process.AddCleanup(startTask(ctx, process.monitor.Run))
 	process.AddCleanup(startTask(ctx, process.replays.Run))
+	process.AddCleanup(startTask(ctx, process.runRebroadcast))
 	for _, service := range process.services {
 		service.startServing(fail)
 	}

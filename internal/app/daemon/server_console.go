@@ -36,6 +36,7 @@ func (process *Server) mountConsole() {
 		ListOtherSubjects: process.text.service.ListOtherSubjects,
 		Choices:           process.getServerOnlyDirectory(),
 		GetReplayCopy:     process.replays.GetStatus,
+		FindReplayFiles:   process.replays.FindFiles,
 	})
 	process.console.Mount(process.Mux)
 }

@@ -27,7 +27,8 @@ func (process *Server) mountReplays() {
 		GetLatestControl: func() *control.Snapshot {
 			return cmp.Or(process.mode.meetingControl, process.GetIngestStatus().Control)
 		},
-		GetTitle: func(meeting control.MeetingState) string { return process.console.GetTitle(meeting) },
+		GetTitle:    func(meeting control.MeetingState) string { return process.console.GetTitle(meeting) },
+		NoteViewing: func(claims auth.Claims, spans [][2]int64) { process.console.NoteReplayViewing(claims, spans) },
 		IsReachable: func(id deployment.ServerID) bool {
 			return slices.ContainsFunc(getPeers(), func(peer ingest.PeerStatus) bool { return peer.ID == id && peer.IsReachable })
 		},

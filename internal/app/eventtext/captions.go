@@ -2,6 +2,7 @@ package eventtext
 
 import (
 	"cmp"
+	"context"
 	"crypto/rand"
 	"fmt"
 	"net/http"
@@ -88,6 +89,15 @@ func isSpokenOnAir(caption *board.Caption, snapshot *control.Snapshot) bool {
 		return snapshot.WasRestricted(caption.Speaker, time.UnixMilli(caption.StartTime), time.UnixMilli(endTime))
 	}
 	return caption.StartTime != 0 && !snapshot.IsRemoved(caption.Speaker) && wasRestrictedUntil(caption.PostTime) && !wasRestrictedUntil(caption.GetSpeechEndTime())
+}
+
+// SaveCaption saves a caption that this server makes itself. It is refused unless its Speaker is on air.
+func (service *Service) SaveCaption(ctx context.Context, caption board.Caption) error {
+	caption.PostTime = time.Now().UnixMilli()
+	if snapshot := service.config.GetControl(); snapshot == nil || snapshot.Phase != control.Live || !isSpokenOnAir(&caption, snapshot) {
+		return fmt.Errorf("speaker %q is off air, expected one who is on air", caption.Speaker)
+	}
+	return service.saveRecord(ctx, func(state *board.Board) ([]byte, error) { return state.PrepareCaption(&caption) })
 }
 
 func (service *Service) postCaption(current call) (any, error) {

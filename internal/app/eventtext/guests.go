@@ -49,17 +49,23 @@ func listGuests(state *board.Board) []Guest {
 	return guests
 }
 
-// newInvitation derives an unused speaker ID from the invitation's, since servers share no counter. Speaker is 0 if all are used.
-func newInvitation(questionID board.ID, state *board.Board, snapshot *control.Snapshot) board.Invitation {
-	const idCount = media.MaxSpeakerID + 1 - auth.FirstGuestSpeakerID
-	invitation, others := state.NewInvitation(questionID), state.ListInvitations()
+// selectGuestSpeakerID derives an unused ID from the first bytes of seed, since servers share no counter. It is 0 if all are used.
+func selectGuestSpeakerID(seed []byte, state *board.Board, snapshot *control.Snapshot) media.SpeakerID {
+	const idCount = media.MaxSpeakerID + 1 - auth.FirstInvitedSpeakerID
+	invitations := state.ListInvitations()
 	for offset := range idCount {
-		id := auth.FirstGuestSpeakerID + (media.SpeakerID(binary.BigEndian.Uint16(invitation.ID[:]))+offset)%idCount
-		if !snapshot.HasSpeaker(id) && !slices.ContainsFunc(others, func(other board.Invitation) bool { return other.Speaker == id }) {
-			invitation.Speaker = id
-			break
+		id := auth.FirstInvitedSpeakerID + (media.SpeakerID(binary.BigEndian.Uint16(seed))+offset)%idCount
+		if !snapshot.HasSpeaker(id) && !slices.ContainsFunc(invitations, func(other board.Invitation) bool { return other.Speaker == id }) {
+			return id
 		}
 	}
+	return 0
+}
+
+// newInvitation returns an invitation whose Speaker is the result of selectGuestSpeakerID.
+func newInvitation(questionID board.ID, state *board.Board, snapshot *control.Snapshot) board.Invitation {
+	invitation := state.NewInvitation(questionID)
+	invitation.Speaker = selectGuestSpeakerID(invitation.ID[:], state, snapshot)
 	return invitation
 }
 
@@ -81,7 +87,7 @@ func (service *Service) postInvitation(current call) (any, error) {
 		return nil, convertToProblem(err)
 	}
 	if invitation.Speaker == 0 {
-		return nil, httpapi.NewProblem(http.StatusConflict, "all speaker IDs from %d on are used", auth.FirstGuestSpeakerID)
+		return nil, httpapi.NewProblem(http.StatusConflict, "all speaker IDs from %d on are used", auth.FirstInvitedSpeakerID)
 	}
 	ctx := current.request.Context()
 	if current.control.StartsLive() { // A new speaker would be on stage at once.
@@ -132,7 +138,7 @@ func (service *Service) returnGuest(ctx context.Context, actor string, invitatio
 	return service.saveInvitation(ctx, invitation)
 }
 
-// ListOtherSubjects returns the other subjects of the person with subject: their own as an attendee, and one for each invitation.
+// ListOtherSubjects returns the other subjects of the person with subject: their own as an attendee, one for each invitation, and a producer's for files.
 func (service *Service) ListOtherSubjects(subject string) (subjects []string) {
 	_ = service.useBoard(func(state *board.Board) error { // endRemovedGuests makes up for a log that is not readable now.
 		guestSubjects, attendee := map[string][]string{}, subject
@@ -147,6 +153,9 @@ func (service *Service) ListOtherSubjects(subject string) (subjects []string) {
 		subjects = slices.DeleteFunc(append(guestSubjects[attendee], attendee), func(other string) bool { return other == subject })
 		return nil
 	})
+	if fileSubject, isFound := findFileSubject(service.config.GetControl(), subject); isFound {
+		subjects = append(subjects, fileSubject)
+	}
 	return subjects
 }
 

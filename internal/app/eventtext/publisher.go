@@ -29,6 +29,13 @@ func (service *Service) Run(ctx context.Context) {
 	tasks.Go(func() {
 		service.repeatWhileReady(ctx, audienceInterval, func(snapshot *control.Snapshot) { service.endRemovedGuests(ctx, snapshot) })
 	})
+	tasks.Go(func() {
+		for timeutil.SleepUnlessDone(ctx, audienceInterval) {
+			if snapshot := service.config.GetControl(); snapshot != nil {
+				service.removeFileSpeakers(ctx, snapshot)
+			}
+		}
+	})
 	var items, audienceItems, speakerItems []livetext.Item
 	var audienceTime, totalsTime time.Time
 	service.repeatWhileReady(ctx, captionInterval, func(snapshot *control.Snapshot) {

@@ -120,6 +120,7 @@ func (service *Service) Mount(mux *http.ServeMux) {
 		mux.Handle(pattern, service.newHandler(handle, auth.Producer, auth.Moderator))
 	}
 	for pattern, handle := range map[string]endpoint{
+		"POST /api/console/file-speaker": service.postFileSpeaker,
 		"POST /api/console/invitations":  service.postInvitation,
 		"PATCH /api/console/invitations": service.endInvitation,
 	} {
@@ -147,7 +148,7 @@ func (service *Service) authorizeCall(current *call, roles []auth.Role) (err err
 	if current.claims, err = httpapi.Authenticate(current.request, service.config.Deployment.GetTokenKeys(), roles...); err != nil {
 		return err
 	}
-	if err := httpapi.CheckMeeting(current.claims, service.config.Meeting); err != nil {
+	if err := httpapi.CheckMeeting(current.claims, service.config.Meeting); err != nil && !service.config.GetControl().IsSourceTeam(&current.claims) {
 		return err
 	}
 	if service.config.IsResuming() {

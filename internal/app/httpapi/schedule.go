@@ -32,6 +32,9 @@ func CheckScheduledMeeting(claims auth.Claims, current string, getControl func()
 	if snapshot == nil {
 		return ErrUnavailable
 	}
+	if snapshot.IsSourceTeam(&claims) {
+		return nil
+	}
 	meeting, isKnown := snapshot.Schedule.FindMeeting(claims.Meeting)
 	title := cmp.Or(meeting.Title, meeting.Name)
 	switch {

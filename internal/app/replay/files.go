@@ -46,6 +46,8 @@ type storedReplay struct {
 	// fileInfos has each file's size and modification time at verifiedTime, by name.
 	fileInfos    map[string]os.FileInfo
 	verifiedTime time.Time
+	// duration is that of the video, or 0 if its header is unreadable.
+	duration time.Duration
 	// sentBytes counts what viewers got from this server. savedBytes is its value on disk, and belongs to Library.reconcile.
 	sentBytes  atomic.Uint64
 	savedBytes uint64
@@ -117,6 +119,7 @@ func newStoredReplay(directory string, contents manifest) *storedReplay {
 	for _, name := range append(slices.Collect(maps.Keys(contents.Digests)), manifestFileName) {
 		stored.fileInfos[name], _ = os.Stat(filepath.Join(directory, name)) // isUnchanged reports a missing file.
 	}
+	stored.duration = readDuration(filepath.Join(directory, export.MixedFileName))
 	data, _ := os.ReadFile(filepath.Join(directory, counterFileName)) // A new replay has none.
 	stored.savedBytes, _ = strconv.ParseUint(string(data), 10, 64)
 	stored.sentBytes.Store(stored.savedBytes)

@@ -22,6 +22,7 @@ import (
 
 	"example.com/meshrelay/internal/app/archive"
 	"example.com/meshrelay/internal/base/clock/timeutil"
+	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/deployment"
 )
@@ -59,7 +60,9 @@ type Config struct {
 	// ReadEarlierLog returns the intact entries of the stored log of a meeting that the server does not run.
 	ReadEarlierLog func(meeting string) []control.Entry
 	GetTitle       func(meeting control.MeetingState) string
-	Logger         *slog.Logger
+	// NoteViewing records that the holder of claims has played spans, as in Viewing. It must be cheap.
+	NoteViewing func(claims auth.Claims, spans [][2]int64)
+	Logger      *slog.Logger
 }
 
 // Library is one server's replays.
@@ -159,7 +162,7 @@ func (library *Library) isDeleted(meeting control.MeetingState) bool {
 }
 
 func (library *Library) isPaused(snapshot *control.Snapshot) bool {
-	return library.config.IsRehearsing || snapshot.Phase == control.Live
+	return library.config.IsRehearsing || snapshot.Phase == control.Live && !snapshot.IsRebroadcast()
 }
 
 // Run builds, copies and removes replays until ctx ends.

@@ -5,7 +5,6 @@ import (
 	"crypto/ed25519"
 	"encoding/hex"
 	"io"
-	"maps"
 	"net/http"
 	"net/url"
 	"os"
@@ -22,7 +21,7 @@ import (
 )
 
 const (
-	// PlaybackPath answers a participant's token with a Playback.
+	// PlaybackPath answers a participant's token with a Playback. A POST also carries a Viewing.
 	PlaybackPath   = "/api/replay/playback"
 	filePathPrefix = "/api/replay/files/"
 	// ticketLifetime bounds the use of a file's URL by whoever finds it in a log. The page then gets a new URL.
@@ -66,10 +65,10 @@ func (library *Library) Mount(mux *http.ServeMux) {
 	queue := httpapi.NewWorkQueue()
 	mux.Handle("OPTIONS /api/replay/", httpapi.NoContentHandler)
 	for pattern, handler := range map[string]httpapi.HandlerFunc{
-		PlaybackPath: library.servePlayback, filePathPrefix + "{digest}/{name}": library.serveFile, copyPathPrefix + "{directory}/{name}": library.serveCopy,
-		readinessPathPrefix + "{request}": library.serveReadiness,
+		"GET " + PlaybackPath: library.servePlayback, "POST " + PlaybackPath: library.servePlayback, "GET " + filePathPrefix + "{digest}/{name}": library.serveFile,
+		"GET " + copyPathPrefix + "{directory}/{name}": library.serveCopy, "GET " + readinessPathPrefix + "{request}": library.serveReadiness,
 	} {
-		mux.Handle("GET "+pattern, httpapi.AllowCrossOrigin(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		mux.Handle(pattern, httpapi.AllowCrossOrigin(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			queue.ServeRequest(handler, writer, request)
 		})))
 	}
@@ -120,6 +119,9 @@ func (library *Library) checkIdle(snapshot *control.Snapshot) error {
 // key, so a URL in a proxy's log admits to nothing but the replay.
 func (library *Library) servePlayback(writer http.ResponseWriter, request *http.Request) error {
 	claims, meeting, err := library.AuthenticateViewer(request)
+	if err == nil && request.Method == http.MethodPost {
+		err = library.noteViewing(writer, request, claims, meeting.Replay)
+	}
 	if err = cmp.Or(err, library.checkIdle(library.config.GetControl())); err != nil {
 		return err
 	}
@@ -137,12 +139,7 @@ func (library *Library) servePlayback(writer http.ResponseWriter, request *http.
 	getPath := func(name string) string {
 		return filePathPrefix + meeting.Replay.Digest + "/" + url.PathEscape(name) + "?ticket=" + ticket
 	}
-	playback := Playback{Digest: meeting.Replay.Digest, VideoPath: getPath(export.MixedFileName), Chapters: stored.Chapters, Captions: []CaptionTrack{}}
-	for _, name := range slices.Sorted(maps.Keys(stored.Digests)) {
-		if language, isCaption := getCaptionLanguage(name); isCaption {
-			playback.Captions = append(playback.Captions, CaptionTrack{Language: language, Path: getPath(name), IsAutomatic: slices.Contains(stored.AutomaticLanguages, language)})
-		}
-	}
+	playback := Playback{Digest: meeting.Replay.Digest, VideoPath: getPath(export.MixedFileName), Chapters: stored.Chapters, Captions: stored.listCaptions(getPath)}
 	playback.LanguagePaths = map[string]string{}
 	for _, language := range stored.Languages {
 		playback.LanguagePaths[language.String()] = getPath(export.GetLanguageFileName(language))

@@ -22,7 +22,12 @@ const maxLogBytes = 300
 
 // FindTranscoder returns the path of an ffmpeg that has the encoders of getTranscoderArguments.
 func FindTranscoder(ctx context.Context) (string, error) {
-	const requirement = "RTMP and SRT input need ffmpeg with libx264 and libopus on PATH"
+	return FindTranscoderFor(ctx, "RTMP and SRT input need")
+}
+
+// FindTranscoderFor is FindTranscoder with an error that starts with purpose.
+func FindTranscoderFor(ctx context.Context, purpose string) (string, error) {
+	requirement := purpose + " ffmpeg with libx264 and libopus on PATH"
 	command := exec.CommandContext(ctx, "ffmpeg", "-encoders")
 	encoders, err := command.Output()
 	if err != nil {
@@ -52,6 +57,11 @@ const (
 	maxHeldVideo = 2 * time.Second / thumbnailFrameRate
 )
 
+// GetScaleFilter returns ffmpeg's filter that reduces a picture to at most width and height, with square pixels.
+func GetScaleFilter(width, height int) string {
+	return fmt.Sprintf("scale='2*max(1,round(min(min(iw*sar,%[1]d),%[2]d*dar)/2))':'2*max(1,round(min(min(ih,%[2]d),%[1]d/dar)/2))',setsar=1", width, height)
+}
+
 // getTranscoderArguments converts the track of first, on the standard input, to MPEG-TS with the same timestamps. That has either
 // Opus, or main video and a thumbnail.
 func getTranscoderArguments(first inputPacket, mainBitsPerSecond int) []string {
@@ -63,7 +73,7 @@ func getTranscoderArguments(first inputPacket, mainBitsPerSecond int) []string {
 		// The fps filter would hold each frame until the next. The factor 0.8 allows for the jitter of timestamps.
 		// A cut is always selected, since the video can pause after it. Its score is twice the recent peak in variable 0, so motion is none.
 		filter := startFilter + fmt.Sprintf("select='st(1,gt(scene,max(0.02,2*ld(0))));st(0,max(scene,0.97*ld(0)));ld(1)+not(between(t-prev_selected_t,0,0.8/%d))',", frameRate) +
-			fmt.Sprintf("scale='2*max(1,round(min(min(iw*sar,%[1]d),%[2]d*dar)/2))':'2*max(1,round(min(min(ih,%[2]d),%[1]d/dar)/2))',setsar=1", width, height)
+			GetScaleFilter(width, height)
 		if first.format.isInterlaced {
 			filter = "yadif=deint=interlaced," + filter // It holds each frame until the next.
 		}

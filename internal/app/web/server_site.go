@@ -149,10 +149,16 @@ func (site *serverSite) serveMeeting(writer http.ResponseWriter, request *http.R
 			response.StartTime = meeting.StartTime
 		}
 	}
-	if response.Region, err = site.findRegionName(request, claims); err == nil {
-		httpapi.WriteJSON(writer, response)
+	if response.Region, err = site.findRegionName(request, claims); err != nil {
+		return err
 	}
-	return err
+	if snapshot := site.GetControl(); snapshot != nil && response.Region != "" {
+		if err := snapshot.Rebroadcast.CheckRegion(&claims, response.Region); err != nil {
+			response.Refusal = cmp.Or(response.Refusal, err.Error())
+		}
+	}
+	httpapi.WriteJSON(writer, response)
+	return nil
 }
 
 // describeBranding omits the waiting image unless isWaiting, so that no page downloads it beside the meeting's media.

@@ -15,11 +15,13 @@ import (
 const (
 	GuestSubjectPrefix                  = "guest-"
 	FirstGuestSpeakerID media.SpeakerID = 3072
+	// FirstInvitedSpeakerID follows the IDs of a rebroadcast, which are FirstGuestSpeakerID plus each media.Language.
+	FirstInvitedSpeakerID = FirstGuestSpeakerID + 65
 )
 
 // IsGuest reports whether claims have the form of a guest's.
 func IsGuest(claims Claims) bool {
-	return claims.Role == Speaker && claims.Speaker >= FirstGuestSpeakerID && strings.HasPrefix(claims.Subject, GuestSubjectPrefix) && !IsAddress(claims.Subject)
+	return claims.Role.CanPublish() && claims.Speaker >= FirstGuestSpeakerID && strings.HasPrefix(claims.Subject, GuestSubjectPrefix) && !IsAddress(claims.Subject)
 }
 
 // IsGuestSubject reports whether subject has the form that an invitation gives: GuestSubjectPrefix and 4 bytes in hexadecimal.

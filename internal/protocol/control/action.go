@@ -85,6 +85,8 @@ const (
 	RemoveViewer
 	// AcceptLoss lets the recording of Meeting count as complete without the media of the speaker whose GetPseudonym is Text. It cannot be undone.
 	AcceptLoss
+	// ScheduleRebroadcast creates Meeting, which plays another's replay from StartTime on. NewRebroadcast encodes Text.
+	ScheduleRebroadcast
 	endActionKind
 )
 
@@ -92,7 +94,7 @@ var actionKindNames = [endActionKind]string{
 	"", "go_live", "end_meeting", "pin_speaker", "unpin_speaker", "mute_speaker", "unmute_speaker", "move_on_stage",
 	"move_backstage", "set_banner", "disable_peering", "enable_peering", "revoke_subject", "name_speaker", "revoke_operator", "force_start",
 	"set_egress_cap", "schedule_meeting", "start_meeting", "record_end", "delete_meeting", "set_retention", "erase_person", "return_to_waiting",
-	"publish_replay", "withdraw_replay", "record_replay", "record_replay_failure", "remove_viewer", "accept_loss",
+	"publish_replay", "withdraw_replay", "record_replay", "record_replay_failure", "remove_viewer", "accept_loss", "schedule_rebroadcast",
 }
 
 func (kind ActionKind) String() string {
@@ -123,7 +125,7 @@ func (kind ActionKind) IsOnAir() bool {
 
 // IsScheduleCommand reports whether kind changes the Schedule.
 func (kind ActionKind) IsScheduleCommand() bool {
-	return kind >= ScheduleMeeting && kind <= SetRetention || kind.isReplayCommand() || kind == AcceptLoss
+	return kind >= ScheduleMeeting && kind <= SetRetention || kind.isReplayCommand() || kind == AcceptLoss || kind == ScheduleRebroadcast
 }
 
 // hasMeeting reports whether kind uses Action.Meeting.
@@ -137,7 +139,7 @@ func (kind ActionKind) IsSpeakerCommand() bool {
 // getTextLimits returns the range of the length of Action.Text, in bytes.
 func (kind ActionKind) getTextLimits() (minBytes, maxBytes int) {
 	switch kind {
-	case SetBanner, RecordReplay, RecordReplayFailure:
+	case SetBanner, RecordReplay, RecordReplayFailure, ScheduleRebroadcast:
 		return 0, MaxBannerBytes
 	case NameSpeaker, ForceStart, SetEgressCap, ScheduleMeeting, StartMeeting, DeleteMeeting, SetRetention:
 		return 0, MaxNameBytes
@@ -187,7 +189,7 @@ func (action Action) Normalize() Action {
 		normal.Epoch, normal.Language = action.Epoch, action.Language
 	case MuteSpeaker, UnmuteSpeaker:
 		normal.IsHandover = action.IsHandover
-	case ScheduleMeeting:
+	case ScheduleMeeting, ScheduleRebroadcast:
 		normal.StartTime = action.StartTime
 	case RevokeSubject, RevokeOperator:
 		normal.Text, normal.IsBlock = auth.NormalizeSubject(action.Text), action.IsBlock && action.Kind == RevokeSubject
@@ -220,6 +222,9 @@ func (action Action) Validate() error {
 		return fmt.Errorf("%v: meeting is %d bytes, expected 1 to %d", action.Kind, len(action.Meeting), auth.MaxMeetingBytes)
 	case action.Kind == SetRetention && action.Text != "" && action.GetRetentionDays() == 0:
 		return fmt.Errorf("%v: text is %q, expected a number of days from 1 to %d", action.Kind, action.Text, MaxRetentionDays)
+	case action.Kind == ScheduleRebroadcast:
+		_, err := parseRebroadcast(action.Text)
+		return err
 	}
 	return nil
 }

@@ -40,6 +40,7 @@ func (log *Log) GetSnapshot(meeting string, startLive bool, isIncluded func(entr
 	for _, entry := range entries {
 		switch entry.Kind {
 		case GoLive:
+			snapshot.GoLiveTime = cmp.Or(snapshot.GoLiveTime, entry.Time)
 			if snapshot.Phase == Waiting {
 				snapshot.Phase, snapshot.liveTime = Live, entry.Time
 			}

@@ -151,6 +151,7 @@ func (replica *Replica) GetSnapshot() *Snapshot {
 		entries := slices.DeleteFunc(slices.Clone(installation.ordered), func(entry *Entry) bool { return !installation.isInEffect(entry) })
 		replica.snapshot.Version, replica.snapshot.Schedule = version, newSchedule(installation.dropWithdrawnPublications(entries))
 		replica.snapshot.Erasures, replica.snapshot.replayCommands = collectErasures(entries), collectReplayCommands(entries)
+		replica.snapshot.applyRebroadcast()
 		replica.snapshot.applyRecordedEnd()
 		for _, entry := range entries {
 			replica.selection.applyEntry(entry)

@@ -86,6 +86,11 @@ func (snapshot *Snapshot) GetRestrictionStatus(subject string, id EntryID) Restr
 	return RestrictionMissing
 }
 
+// HasSpeakerCommand reports whether a stage or mute command names subject.
+func (snapshot *Snapshot) HasSpeakerCommand(subject string) bool {
+	return len(snapshot.speakerCommands[person{subject: subject}]) > 0
+}
+
 // CountMovesOnStage returns the number of commands that moved the speaker with the token subject on stage.
 func (snapshot *Snapshot) CountMovesOnStage(subject string) (count int) {
 	for _, command := range snapshot.speakerCommands[person{subject: subject}] {

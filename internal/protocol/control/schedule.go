@@ -82,9 +82,10 @@ type MeetingState struct {
 	// IsRescheduled is true if StartTime has changed since SwitchTime.
 	IsRescheduled bool
 	// EndTime is when a server recorded that the meeting had ended.
-	EndTime   time.Time
-	IsDeleted bool
-	Replay    ReplayState
+	EndTime     time.Time
+	IsDeleted   bool
+	Replay      ReplayState
+	Rebroadcast Rebroadcast
 	// removedViewers has the pseudonyms of RemoveViewer entries. The pointer keeps MeetingState comparable.
 	removedViewers *map[string]bool
 }
@@ -186,7 +187,10 @@ func newSchedule(entries []*Entry) (schedule Schedule) {
 			schedule.RetentionDays = entry.GetRetentionDays()
 		case PublishReplay, WithdrawReplay, RecordReplay, RecordReplayFailure, RemoveViewer:
 			getMeeting(entry.Meeting).applyReplayEntry(entry)
+		case ScheduleRebroadcast:
+			getMeeting(entry.Meeting).applyRebroadcastEntry(entry, &schedule)
 		}
 	}
+	schedule.applyWithdrawals()
 	return schedule
 }

@@ -76,6 +76,10 @@ type Snapshot struct {
 	// Schedule and Erasures come from the installation's log.
 	Schedule Schedule
 	Erasures Erasures
+	// Rebroadcast is that of Meeting in Schedule.
+	Rebroadcast Rebroadcast
+	// GoLiveTime is the Time of the first GoLive, also if the meeting started live, or zero.
+	GoLiveTime time.Time
 
 	startsLive, hasRevokedPseudonym bool
 	raisedCap                       float64
@@ -99,6 +103,8 @@ type Snapshot struct {
 	removalIDs       map[string]EntryID
 	revokedSubjects  map[string]bool
 	revokedOperators map[string]bool
+	// sourceRemovals has the pseudonyms of those who may not watch the replay that a rebroadcast plays.
+	sourceRemovals map[string]bool
 	// returnedGuests is true for those of revokedSubjects whose every RevokeSubject has IsReturn.
 	returnedGuests map[string]bool
 	// firstRemovers has the actor of each subject's first RevokeSubject, unless that has IsReturn.
@@ -119,7 +125,8 @@ func (snapshot *Snapshot) StartsLive() bool { return snapshot.startsLive }
 
 // IsRevoked reports whether a producer has removed the participant with the token subject.
 func (snapshot *Snapshot) IsRevoked(subject string) bool {
-	return snapshot.revokedSubjects[subject] || snapshot.hasRevokedPseudonym && snapshot.revokedSubjects[GetPseudonym(subject)]
+	return snapshot.revokedSubjects[subject] || snapshot.hasRevokedPseudonym && snapshot.revokedSubjects[GetPseudonym(subject)] ||
+		len(snapshot.sourceRemovals) > 0 && snapshot.sourceRemovals[GetPseudonym(subject)]
 }
 
 // IsReturned reports whether subject is that of a guest whose turn has ended, and whom nobody has removed. IsRevoked is then true too.
@@ -155,7 +162,9 @@ func (snapshot *Snapshot) GetRevokedSubjects() []string {
 }
 
 // GetRevokedCount returns the number of removed participants.
-func (snapshot *Snapshot) GetRevokedCount() int { return len(snapshot.revokedSubjects) }
+func (snapshot *Snapshot) GetRevokedCount() int {
+	return len(snapshot.revokedSubjects) + len(snapshot.sourceRemovals)
+}
 
 // GetDisabledSites returns the sites without peering in sorted order.
 func (snapshot *Snapshot) GetDisabledSites() []string {

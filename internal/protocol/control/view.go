@@ -21,6 +21,8 @@ const (
 	viewNameHeaderBytes = 3
 	// languagesID takes the position of a speaker ID, and View.Languages that of the name.
 	languagesID = 0
+	// recordingFlag encodes View.IsRecording in the byte of the phase.
+	recordingFlag byte = 0x80
 )
 
 // View is the part of a Snapshot that attendees' pages show.
@@ -31,10 +33,15 @@ type View struct {
 	SpeakerNames map[media.SpeakerID]string `json:"speaker_names"`
 	// Languages are those of the interpreters on stage, muted or not.
 	Languages []media.Language `json:"languages,omitempty"`
+	// IsRecording is true in a rebroadcast.
+	IsRecording bool `json:"is_recording,omitempty"`
 }
 
 func encodeView(snapshot *Snapshot, namesAllSpeakers bool) []byte {
 	buffer := binenc.AppendPrefixedBytes([]byte{byte(snapshot.Phase)}, []byte(snapshot.Banner))
+	if snapshot.IsRebroadcast() {
+		buffer[0] |= recordingFlag
+	}
 	var speakers []SpeakerState
 	var languages []byte
 	for _, speaker := range snapshot.GetSpeakers() {
@@ -69,7 +76,8 @@ func TruncateText(text string, maxBytes int) string {
 // ParseView decodes a result of Snapshot.GetView.
 func ParseView(encoded []byte) (View, error) {
 	reader := binenc.NewReader(encoded)
-	view := View{Phase: Phase(reader.ReadUint8()), Banner: string(reader.ReadPrefixedBytes()), SpeakerNames: map[media.SpeakerID]string{}}
+	flags := reader.ReadUint8()
+	view := View{Phase: Phase(flags &^ recordingFlag), IsRecording: flags&recordingFlag != 0, Banner: string(reader.ReadPrefixedBytes()), SpeakerNames: map[media.SpeakerID]string{}}
 	for reader.GetRemainingBytes() > 0 {
 		id, data := media.SpeakerID(reader.ReadUint16()), reader.ReadPrefixedBytes()
 		if id != languagesID {

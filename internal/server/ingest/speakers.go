@@ -76,6 +76,9 @@ type connection struct {
 func (machine *Machine) acceptSpeaker(token string) (any, error) {
 	keys := machine.config.FindGuestSigner.SelectTokenKeys(machine.config.Deployment, token)
 	claims, err := auth.VerifyToken(machine.env.Suite, keys, token, machine.env.GetWallTime())
+	if machine.snapshot.IsSourceTeam(&claims) {
+		claims.Meeting = machine.config.Meeting
+	}
 	switch {
 	case err != nil && auth.IsGuestToken(token) && !auth.IsSignedByAny(machine.env.Suite, keys, token):
 		return nil, session.ErrIgnore // A refusal ends the guest's turn, and this server may not have read the token's record yet.

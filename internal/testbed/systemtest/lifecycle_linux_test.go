@@ -25,10 +25,16 @@ func writeLoopbackMeeting(tb testing.TB, serverCount int) (*meeting, *config.Clu
 
 func writeLoopbackRegions(tb testing.TB, regionNames []string, serverCount int, edits ...func(*config.Cluster)) (*meeting, *config.Cluster) {
 	tb.Helper()
-	spec, err := localcluster.BuildSpec(localcluster.Config{Meeting: "q1", RegionNames: regionNames, ServersPerRegion: serverCount})
+	return writeLoopbackCluster(tb, localcluster.Config{Meeting: "q1", RegionNames: regionNames, ServersPerRegion: serverCount}, edits...)
+}
+
+func writeLoopbackCluster(tb testing.TB, layout localcluster.Config, edits ...func(*config.Cluster)) (*meeting, *config.Cluster) {
+	tb.Helper()
+	spec, err := localcluster.BuildSpec(layout)
 	testutil.CheckNoError(tb, err)
 	cluster, err := config.NewCluster(spec)
 	testutil.CheckNoError(tb, err)
+	testutil.CheckNoError(tb, cluster.Deployment.SetFallbackRegions(layout.FallbackRegions))
 	for index := range cluster.Servers {
 		server := &cluster.Servers[index]
 		server.StartLive, server.Listen.Metrics = true, cluster.Deployment.GetServer(server.ID).CellAddresses[0].String()

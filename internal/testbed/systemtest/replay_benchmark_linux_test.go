@@ -13,6 +13,7 @@ import (
 
 	"example.com/meshrelay/internal/app/config"
 	"example.com/meshrelay/internal/app/console"
+	"example.com/meshrelay/internal/app/console/statistics"
 	"example.com/meshrelay/internal/app/httpapi"
 	"example.com/meshrelay/internal/app/replay"
 	"example.com/meshrelay/internal/protocol/auth"
@@ -70,6 +71,16 @@ func BenchmarkReplay(b *testing.B) {
 		b.ReportMetric(viewerCount/measureCPUSeconds(viewerCount, func(client console.Client) error {
 			return client.Call(b.Context(), http.MethodGet, playbackPath, nil, &struct{}{})
 		}), "checks/core-s")
+		b.ReportMetric(viewerCount/measureCPUSeconds(viewerCount, func(client console.Client) error {
+			return client.Call(b.Context(), http.MethodPost, playbackPath, replay.Viewing{Spans: [][2]int64{{0, 5}, {10, 15}, {20, 25}}}, &struct{}{})
+		}), "viewings/core-s")
+		testutil.WaitUntil(b, "the report has all viewers", func() bool {
+			var report statistics.Report
+			startSeconds := server.readCPUSeconds(b)
+			testutil.CheckNoError(b, producer.Call(b.Context(), http.MethodGet, "console/report", nil, &report))
+			b.ReportMetric(server.readCPUSeconds(b)-startSeconds, "core-s/report")
+			return len(report.ReplayViewers) == viewerCount
+		})
 		var receivedBytes atomic.Int64
 		seconds := measureCPUSeconds(downloadCount, func(client console.Client) error {
 			response, err := httpapi.SendRequest(b.Context(), client.HTTPClient, http.MethodGet, client.ServerURL+playback.VideoPath, "", nil)

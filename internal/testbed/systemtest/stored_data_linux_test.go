@@ -30,6 +30,8 @@ import (
 type storedKind struct {
 	name     string
 	patterns []string
+	// marker selects the files of this kind among those that share its patterns.
+	marker string
 	// hasData reports whether files have what the test has stored of this kind. It is nil for files that hold no data of their own.
 	hasData func(files fs.FS) bool
 	// isDeleted is true if the deletion of the meeting removes the files.
@@ -48,7 +50,13 @@ func (kind storedKind) listFiles(files fs.FS) (paths []string) {
 		matches, _ := fs.Glob(files, pattern) // The patterns are valid.
 		paths = append(paths, matches...)
 	}
-	return paths
+	return slices.DeleteFunc(paths, func(path string) bool {
+		if kind.marker == "" {
+			return false
+		}
+		data, _ := fs.ReadFile(files, path) // An unreadable file has no marker.
+		return !bytes.Contains(data, []byte(kind.marker))
+	})
 }
 
 // matchFiles returns a hasData that needs a file with pattern, and isWhole of each.
@@ -73,6 +81,8 @@ func listStoredKinds(t *testing.T, sealed ranges.Set, video []byte) []storedKind
 			return err == nil && slices.ContainsFunc(file.Entries, func(entry control.Entry) bool { return entry.Kind == kind })
 		}
 	}
+	replayViewers := storedKind{name: "replay's viewers", patterns: []string{"reports/*"}, marker: `{"subject":"val","spans":[[0,1]]}`, isDeleted: true}
+	replayViewers.hasData = func(files fs.FS) bool { return len(replayViewers.listFiles(files)) > 0 }
 	ledgerName := segment.FileName{Meeting: segment.GetMeetingID("q1"), Type: segment.LedgerFile}.String()
 	return []storedKind{
 		{name: "media", patterns: []string{"rec-*.seg", "rec-*.idx"}, isDeleted: true, hasData: func(files fs.FS) bool {
@@ -107,6 +117,7 @@ func listStoredKinds(t *testing.T, sealed ranges.Set, video []byte) []storedKind
 			})
 		}},
 		newKind("replays", "replays/*/*.mp4", true, func(data []byte) bool { return bytes.Equal(data, video) }, "replays/*/*"),
+		replayViewers,
 		newKind("sharing choices", "server-only/*", false, func([]byte) bool { return true }),
 		{name: "markers", patterns: []string{"disk-current", "disk-outdated", textlog.MarkerPath, textlog.GetSealMarkerPath("") + "*"}},
 	}
@@ -237,6 +248,9 @@ func storeEveryKind(t *testing.T, meeting *meeting, cluster *config.Cluster) []b
 	submitActions(t, producer, control.Action{Kind: control.EndMeeting})
 	testutil.CheckNoError(t, producer.Call(t.Context(), http.MethodPost, replayPath, console.ReplayRequest{}, &struct{}{}))
 	video, _ := downloadReplay(t, newConsoleClient(t, meeting, cluster, 0, "attendee", "val"))
+	for _, subject := range []string{"eve@example.com", "val"} {
+		checkStatus(t, newConsoleClient(t, meeting, cluster, 0, "attendee", subject), http.MethodPost, playbackPath, `{"spans": [[-5, 1]]}`, http.StatusOK)
+	}
 	return video
 }
 

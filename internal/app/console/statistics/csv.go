@@ -28,7 +28,9 @@ func formatCount[T int | uint32 | uint64](count T) string {
 
 // GetCSVWriters returns, by file name, the function that writes each CSV file of a report.
 func GetCSVWriters() map[string]func(report *Report, output io.Writer) error {
-	return map[string]func(*Report, io.Writer) error{"sites.csv": (*Report).writeSitesCSV, "attendees.csv": (*Report).writeAttendeesCSV}
+	return map[string]func(*Report, io.Writer) error{
+		"sites.csv": (*Report).writeSitesCSV, "attendees.csv": (*Report).writeAttendeesCSV, "replay-viewers.csv": (*Report).writeViewersCSV,
+	}
 }
 
 // writeSitesCSV writes the total, each region and each site, with one column for each Reason. The total

@@ -20,6 +20,11 @@ func (part *Part) redact(erasures control.Erasures) (hasChanged bool) {
 			record.Name, record.PublicIP, hasChanged = "", netip.Addr{}, true
 		}
 	}
+	for index := range part.Viewers {
+		if record := &part.Viewers[index]; erasures.RedactSubject(&record.Subject) {
+			record.Name, hasChanged = "", true
+		}
+	}
 	return part.RedactSubjects(erasures) || hasChanged
 }
 

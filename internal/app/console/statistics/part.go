@@ -70,7 +70,9 @@ type Body struct {
 	Total     Timeline            `json:"total"`
 	Sites     map[string]Timeline `json:"sites"`
 	Attendees []AttendeeRecord    `json:"attendees"`
-	// IsTruncated is true if Attendees reached its limit.
+	// Viewers is the only content of a Part of a ViewerLog.
+	Viewers []ViewerRecord `json:"viewers,omitempty"`
+	// IsTruncated is true if Attendees or Viewers reached its limit.
 	IsTruncated bool `json:"is_truncated"`
 	// RecordingFaultSeconds is the time in each faulty recording.Health, by name.
 	RecordingFaultSeconds map[string]uint64 `json:"recording_fault_seconds"`
@@ -125,7 +127,7 @@ func (part *Part) applyProjection(projection Projection) *Part {
 	}
 	if !projection.IsTimelineOnly {
 		copied.IsTruncated, copied.RecordingFaultSeconds = part.IsTruncated, maps.Clone(part.RecordingFaultSeconds)
-		copied.Regions, copied.Actions = part.Regions, part.Actions
+		copied.Regions, copied.Actions, copied.Viewers = part.Regions, part.Actions, slices.Clone(part.Viewers)
 	}
 	copied.LiveSpans, copied.HasEnded = slices.Clone(part.LiveSpans), part.HasEnded
 	return copied

@@ -112,6 +112,8 @@ type Report struct {
 	Rows      []Row         `json:"rows"`
 	Attendees []AttendeeRow `json:"attendees"`
 	Timeline  []Point       `json:"timeline"`
+	// ReplayViewers is sorted by subject.
+	ReplayViewers []ViewerRow `json:"replay_viewers"`
 	Actions
 	// Warnings name what the report may lack.
 	Warnings []string `json:"warnings"`
@@ -122,7 +124,8 @@ type Report struct {
 // BuildReport sums parts, which must have distinct IDs.
 func BuildReport(period Period, parts []*Part, capShare float64) *Report {
 	report := &Report{Period: period, CapShare: capShare, Reasons: GetReasons(), Rows: []Row{}, Attendees: []AttendeeRow{}, Advice: []string{}}
-	report.Warnings = listWarnings(parts)
+	parts = report.addViewers(parts)
+	report.Warnings = append(listWarnings(parts), report.Warnings...)
 	for _, part := range parts {
 		report.AddActions(part.Actions)
 	}

@@ -2,11 +2,9 @@ package rtpinput
 
 import (
 	"fmt"
-	"math"
 	"time"
 
 	opusformat "github.com/bluenviron/mediacommon/v2/pkg/codecs/opus"
-	"github.com/pion/opus"
 	"github.com/pion/rtp"
 
 	"example.com/meshrelay/internal/base/clock"
@@ -22,9 +20,6 @@ const (
 	audioReorderTimeout = 5 * time.Millisecond
 	// minOutagePacketCount consecutive losses are an outage of the path, which the video has had too.
 	minOutagePacketCount = 2
-	// A packet whose root mean square frequency is below maxNoiseFrequency, in Hz, has the weight noiseWeight in an average level.
-	// Single levels of such narrow-band noise vary as much as those of speech, and would take the turn.
-	maxNoiseFrequency, noiseWeight = 200, 0.1
 )
 
 type audioTrack struct {
@@ -33,8 +28,7 @@ type audioTrack struct {
 	level            uint8
 	buffer           reorderBuffer
 	clock            captureClock
-	decoder          opus.Decoder
-	samples          [maxOpusSampleCount]float32
+	meter            *LevelMeter
 	arrivals         arrivalMonitor
 	previous         audioPacket
 	// held has the late packets whose capture times are undecided, oldest first.
@@ -45,8 +39,6 @@ type audioTrack struct {
 	stepGap time.Duration
 	// catchUpTime is when a backlog last ended, or 0.
 	catchUpTime clock.Instant
-	// noiseLevel is the average level of the current run of packets below maxNoiseFrequency, or 0.
-	noiseLevel float64
 }
 
 func newAudioTrack(ssrc uint32, levelExtensionID uint8) *audioTrack {
@@ -56,7 +48,7 @@ func newAudioTrack(ssrc uint32, levelExtensionID uint8) *audioTrack {
 		level:            media.SilentLevel,
 		buffer:           reorderBuffer{timeout: audioReorderTimeout},
 		clock:            captureClock{ticksPerSecond: opusTicksPerSecond},
-		decoder:          opus.NewDecoder(),
+		meter:            NewLevelMeter(),
 	}
 }
 
@@ -99,36 +91,12 @@ func (receiver *Receiver) drainAudio(now clock.Instant) error {
 	return receiver.releaseDecidedAudio(now)
 }
 
-// getLevel returns the packet's root mean square level in -dBov, or the average level of low-frequency noise.
+// getLevel returns the level that the packet states, or else the measured one.
 func (track *audioTrack) getLevel(packet *rtp.Packet) (uint8, error) {
-	noiseLevel := track.noiseLevel
-	track.noiseLevel = 0
 	var extension rtp.AudioLevelExtension
 	if track.levelExtensionID != 0 && extension.Unmarshal(packet.GetExtension(track.levelExtensionID)) == nil {
+		track.meter.noiseLevel = 0
 		return extension.Level, nil
 	}
-	if len(packet.Payload) <= 2 {
-		return media.SilentLevel, nil // Discontinuous transmission: a header without coded audio.
-	}
-	sampleCount, err := track.decoder.DecodeToFloat32(packet.Payload, track.samples[:])
-	if err != nil {
-		return 0, fmt.Errorf("decode Opus packet: %w", err)
-	}
-	energy, differenceEnergy, previous := 0.0, 0.0, track.samples[0]
-	for _, sample := range track.samples[:sampleCount] {
-		energy += float64(sample) * float64(sample)
-		differenceEnergy += float64(sample-previous) * float64(sample-previous)
-		previous = sample
-	}
-	if energy == 0 || math.IsNaN(energy) {
-		return media.SilentLevel, nil
-	}
-	level := -10 * math.Log10(energy/float64(sampleCount))
-	if frequency := math.Sqrt(differenceEnergy/energy) * opusTicksPerSecond / (2 * math.Pi); frequency < maxNoiseFrequency {
-		if noiseLevel != 0 {
-			level = noiseLevel + noiseWeight*(level-noiseLevel)
-		}
-		track.noiseLevel = level
-	}
-	return uint8(max(min(math.Round(level), media.SilentLevel), 0)), nil
+	return track.meter.MeasureLevel(packet.Payload)
 }

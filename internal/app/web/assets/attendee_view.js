@@ -28,6 +28,7 @@ const pendingName = "…";
  * @typedef {object} MeetingView
  * @property {"waiting" | "live" | "ended"} phase
  * @property {string} banner
+ * @property {boolean} [is_recording] The meeting is a rebroadcast.
  * @property {Record<string, string> | null} speaker_names
  * @property {string[]} [languages] Those of the interpreters on stage.
  */
@@ -71,10 +72,11 @@ function hideMeeting() {
   if (document.fullscreenElement?.id === "screen") document.exitFullscreen().catch(() => {}); // An earlier call is leaving it.
 }
 
-export function showEnd() {
+/** @param {boolean} [isRebroadcast] It has no replay to promise. */
+export function showEnd(isRebroadcast) {
   hideMeeting();
   setPill("phase", translate("phase_ended"), "neutral");
-  showSlate(translate("ended"), translate("ended_detail"));
+  showSlate(translate("ended"), isRebroadcast ? "" : translate("ended_detail"));
 }
 
 export class AttendeeView {
@@ -169,7 +171,7 @@ export class AttendeeView {
     setText("source", [source.description, describeLocalNetworkDenial()].filter(Boolean).join(" · "));
     setVisible("footer", true);
     if (phase === "ended") {
-      showEnd();
+      showEnd(source.meeting?.is_recording);
     } else if (source.interruption || !phase) {
       setPill("phase", phase ? translate("reconnecting") : translate("connecting"), "warning");
       const cause = navigator.onLine || !source.interruption ? `${source.interruption} ${this.#getNetworkHint()}`.trim() : translate("offline");
@@ -182,7 +184,8 @@ export class AttendeeView {
       setPill("phase", translate("connecting"), "warning");
       showSlate(source.refusal ? translate("waiting_for_capacity") : translate("connecting"), source.refusal, "busy");
     } else {
-      setPill("phase", translate("phase_live"), "live");
+      if (source.meeting?.is_recording) setPill("phase", translate("phase_recording"), "neutral");
+      else setPill("phase", translate("phase_live"), "live");
       showSlate(hasSpeaker ? "" : source.player.notice || translate("waiting_for_speaker"));
     }
     const soundButton = getElement("start-sound", HTMLButtonElement);

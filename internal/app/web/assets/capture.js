@@ -1,5 +1,6 @@
-// The speaker's microphone, camera and screen.
+// The speaker's microphone, camera and screen. A video file takes the position of the screen.
 
+import { getCameraHeight } from "./camera_height.js";
 import { getInitials } from "./dom.js";
 import { originStorage, tabStorage } from "./storage.js";
 
@@ -7,8 +8,6 @@ const frameRate = 30;
 const soundStartTimeoutMs = 1000;
 // A cancelled share cannot be told from a refused one, so its message is shown only this long.
 const shareErrorDurationMs = 10_000;
-// From this rate of main video on, in bit/s, the camera is asked for 1080p instead of 720p.
-const minFullHDBitrate = 2_400_000;
 // H.264 level 3.1 would allow only 720p, but every WebRTC decoder accepts 1080p, which keeps text legible.
 const screenConstraints = { width: { max: 1920 }, height: { max: 1080 }, frameRate: { max: 15 } };
 // The system's sound includes this page's, which has backstage voices. It is shared only where the browser can leave those out.
@@ -125,6 +124,7 @@ export class Capture extends EventTarget {
   #audioContext = new AudioContext({ sampleRate: 48_000 });
   /** Carries the sound that is sent. */
   sound = new GainNode(this.#audioContext);
+  #fileGate = new GainNode(this.#audioContext, { gain: 0 });
   /** @type {Partial<Record<Source, MediaStreamAudioSourceNode>>} */
   #soundInputs = {};
   #soundStartTime = 0;
@@ -132,6 +132,8 @@ export class Capture extends EventTarget {
   /** @type {Partial<Record<Source, symbol>>} The only pending request of each source whose track will be used. */
   #requests = {};
   nameCard;
+  /** @type {MediaStreamTrack | undefined} The picture of the last shared file. */
+  #fileTrack;
   #canPresent;
   #cameraHeight;
 
@@ -142,7 +144,7 @@ export class Capture extends EventTarget {
    */
   constructor(name, canPresent, mainBitrate) {
     super();
-    this.#cameraHeight = mainBitrate >= minFullHDBitrate ? 1080 : 720;
+    this.#cameraHeight = getCameraHeight(mainBitrate);
     this.#canPresent = canPresent;
     this.nameCard = createNameCard(name);
     for (const source of deviceSources) {
@@ -163,6 +165,28 @@ export class Capture extends EventTarget {
     return this.#canPresent && this.tracks.screen !== undefined;
   }
 
+  get isSharingFile() {
+    return this.#fileTrack !== undefined && this.tracks.screen === this.#fileTrack;
+  }
+
+  /**
+   * Plays the sound of video from now on, and sends it while its picture is shared. The element's clock then follows the sound that is
+   * sent. The sound of its captured stream would pass a queue, and fall behind the picture at each stall.
+   * @param {HTMLVideoElement} video
+   */
+  connectFile(video) {
+    const source = this.#audioContext.createMediaElementSource(video);
+    source.connect(this.#audioContext.destination);
+    source.connect(this.#fileGate).connect(this.sound);
+  }
+
+  /** @param {MediaStreamTrack} track The picture of the element of connectFile, which replaces a shared screen. */
+  shareFile(track) {
+    if (this.isClosed) return;
+    [this.#fileTrack, this.isOn.screen] = [track, true];
+    this.#setTrack("screen", track, "");
+  }
+
   getVideoTrack() {
     return this.tracks.screen ?? this.getCameraTrack();
   }
@@ -179,6 +203,11 @@ export class Capture extends EventTarget {
   /** @param {Source} source */
   hasFailed(source) {
     return Boolean(this.errors[source]) && this.#isIdle(source);
+  }
+
+  /** Replaces openDevices. The stored choices stay, and setOn still opens a device. */
+  keepDevicesOff() {
+    for (const source of deviceSources) this.#turnOff(source);
   }
 
   /** Opens the microphone, and then the camera unless it is off. */
@@ -325,6 +354,7 @@ export class Capture extends EventTarget {
   }
 
   #applyState() {
+    this.#fileGate.gain.value = this.isSharingFile ? 1 : 0;
     if (this.tracks.microphone) this.tracks.microphone.enabled = this.isOn.microphone;
     this.dispatchEvent(new Event("change"));
   }

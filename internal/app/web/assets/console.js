@@ -4,6 +4,7 @@ import { guardButtons } from "./click_guard.js";
 import { followStreams, getPageURL, showError, startPage } from "./console_api.js";
 import { ControlPanel, listAdmittedSpeakers } from "./console_control.js";
 import { bindCueForm, renderCueForm } from "./console_cues.js";
+import { bindFileButton } from "./console_file.js";
 import { LanguagesPanel } from "./console_languages.js";
 import { MeetingsPanel } from "./console_meetings.js";
 import { ModerationPanel } from "./console_moderation.js";
@@ -29,6 +30,7 @@ await startPage(async (session) => {
   const languages = new LanguagesPanel();
   const renderLanguages = () => control.state && languages.render(listAdmittedSpeakers(control.state), control.state.phase === "live", control.canModerate() && control.state.phase !== "ended");
   bindCueForm();
+  bindFileButton();
   const showConnected = () => {
     content.hidden = false;
     content.classList.remove("is-stale");
@@ -38,6 +40,7 @@ await startPage(async (session) => {
     const isAnyRehearsing = statistics.state?.regions.some((region) => region.servers.some((server) => server.state === "rehearsing"));
     setVisible("stop-rehearsal", Boolean(control.state?.rehearsal || isAnyRehearsing));
   };
+  const hasOwnReplay = (/** @type {import("./console_control.js").ControlState} */ state) => (session.rebroadcast_source ? session.link_meeting === session.rebroadcast_source : state.phase === "ended");
   const handlers = {
     "control/events": (/** @type {import("./console_control.js").ControlState} */ state) => {
       if (state.meeting !== session.meeting) return location.assign(getPageURL("/console"));
@@ -46,7 +49,8 @@ await startPage(async (session) => {
       const speakers = control.canModerate() && state.phase !== "ended" ? listAdmittedSpeakers(state) : [];
       monitor.setState(speakers.length > 0 ? state : undefined);
       renderCueForm(speakers);
-      if (session.role === "producer") replay.setMeetings(state.phase === "ended" ? [{ name: session.meeting, title: session.title }] : []);
+      setVisible("play-file", control.canModerate() && state.phase !== "ended");
+      if (session.role === "producer") replay.setMeetings(hasOwnReplay(state) ? [{ name: session.link_meeting, title: session.title }] : []);
       moderation.speakers = speakers;
       moderation.setActive(control.canModerate() && state.phase !== "ended");
       showConnected();
@@ -62,7 +66,7 @@ await startPage(async (session) => {
   const meetings = new MeetingsPanel();
   const renderMeetings = (/** @type {import("./console_meetings.js").MeetingList} */ list) => {
     meetings.render(list);
-    replay.setMeetings(list.meetings.filter(({ state }) => state === "ended"));
+    replay.setMeetings(list.meetings.filter(({ state, source }) => state === "ended" && !source));
   };
   const operatorHandlers = session.role === "operator" && { "meetings/events": renderMeetings };
   try {

@@ -30,6 +30,8 @@ const unknownOutcomeText = "A command may still take effect, so watch the list o
  * @typedef {object} Session
  * @property {string} meeting
  * @property {string} title
+ * @property {string} link_meeting That of the token, which for a producer of a rebroadcast can be rebroadcast_source.
+ * @property {string} rebroadcast_source Empty for an ordinary meeting.
  * @property {string} subject
  * @property {"producer" | "moderator" | "operator"} role
  * @property {number} cap_share

@@ -291,7 +291,9 @@ export class ControlPanel {
     const [speakers, log, isRehearsal] = [listAdmittedSpeakers(state), state.log ?? [], state.rehearsal !== ""];
     if (isRehearsal) setPill("phase", "Rehearsal", "warning");
     else setPill("phase", { waiting: "Not live yet", live: "Live", ended: "Ended" }[state.phase], state.phase === "live" ? "live" : "neutral");
-    const notice = { waiting: "Attendees see the waiting slate. Bring speakers on stage, then go live.", live: "", ended: "The meeting has ended. Its report is under Reports." }[state.phase];
+    const source = this.session.rebroadcast_source;
+    const waiting = `Attendees see the waiting slate. ${source ? `This rebroadcast of ${source} goes live by itself at its start.` : "Bring speakers on stage, then go live."}`;
+    const notice = { waiting, live: source && `This rebroadcast plays the replay of ${source}, and then ends by itself.`, ended: "The meeting has ended. Its report is under Reports." }[state.phase];
     setText("notice", isRehearsal ? `A silent rehearsal runs until ${formatTime(1000 * state.rehearsal_end)}. Idle agents and open rehearsal links join within its first 75 s.` : notice);
     setVisible("go-live", this.canModerate() && state.phase === "waiting");
     setVisible("end-meeting", this.canModerate() && state.phase === "live");

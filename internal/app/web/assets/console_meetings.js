@@ -7,8 +7,8 @@ import { bindButton, createElement, getElement, setText, setVisible } from "./do
 import { setContent, syncChildren } from "./widgets.js";
 
 const dayMs = 86_400_000;
-const timeFormat = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "short" });
-const stateContents = /** @type {const} */ ({
+export const timeFormat = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "short" });
+export const stateContents = /** @type {const} */ ({
   planned: { text: "Planned" },
   waiting: { text: "Open", tone: "good" },
   live: { text: "Live", tone: "good" },
@@ -17,9 +17,13 @@ const stateContents = /** @type {const} */ ({
 });
 
 /**
- * @typedef {{name: string, title: string, state: keyof stateContents, is_current: boolean, revision: string, start_time?: string, end_time?: string}} Meeting
+ * @typedef {{name: string, title: string, state: keyof stateContents, is_current: boolean, revision: string, start_time?: string, end_time?: string,
+ *     source?: string, regions?: string[]}} Meeting
  * @typedef {{meetings: Meeting[], retention_days: number}} MeetingList
  */
+
+/** @param {Meeting} rebroadcast */
+export const describeRegions = ({ regions }) => regions?.join(", ") ?? "All regions";
 
 /** @param {string} id */
 const getInput = (id) => getElement(id, HTMLInputElement);
@@ -36,8 +40,8 @@ function formatInputTime(time) {
 }
 
 /** @param {Meeting} meeting */
-async function startMeeting({ name, title }) {
-  const text = "Its links start to work, and those of the current meeting stop. Attendees wait until a producer goes live.";
+async function startMeeting({ name, title, source }) {
+  const text = `Its links start to work, and those of the current meeting stop. Attendees wait until ${source ? "its start" : "a producer goes live"}.`;
   if (!(await askConfirmation({ title: `Start ${title}?`, text, label: "Start meeting" }))) return;
   await runCommand(async () => {
     // A region can stop answering while the dialog is open, so an unforced request follows each confirmation.
@@ -64,7 +68,7 @@ async function endMeeting({ name, title, revision }) {
 
 /** @param {Meeting} meeting */
 async function deleteMeeting({ name, title, revision }) {
-  const text = "Its links stop working, and its recording and attendance report are deleted from all servers. This cannot be undone.";
+  const text = "Its links stop working, and its recording and attendance report are deleted from all servers, with those of its rebroadcasts. This cannot be undone.";
   if (await askConfirmation({ title: `Delete ${title}?`, text, label: "Delete meeting", isDangerous: true })) await runCommand(() => callServer("DELETE", `${getPath(name)}?${new URLSearchParams({ revision })}`));
 }
 
@@ -126,7 +130,7 @@ export class MeetingsPanel {
     const [description, pill, commands] = row.children;
     const isOver = meeting.state === "ended" || meeting.state === "deleted";
     const time = isOver ? meeting.end_time : meeting.start_time;
-    const details = [meeting.name, time && `${isOver ? "Ended" : "Starts"} ${timeFormat.format(new Date(time))}`];
+    const details = [meeting.name, meeting.source && `Rebroadcast of ${meeting.source} · ${describeRegions(meeting)}`, time && `${isOver ? "Ended" : "Starts"} ${timeFormat.format(new Date(time))}`];
     setContent(description.children[0], { text: meeting.title });
     setContent(description.children[1], { text: details.filter(Boolean).join(" · ") });
     setContent(pill, stateContents[meeting.state]);

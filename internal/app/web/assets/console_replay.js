@@ -3,6 +3,7 @@
 import { formatError, token } from "./api.js";
 import { callServer, getPageURL, pollServer, readServer, runCommand } from "./console_api.js";
 import { askConfirmation } from "./console_control.js";
+import { RebroadcastPanel } from "./console_rebroadcast.js";
 import { bindButton, getElement, setText, setVisible } from "./dom.js";
 import { formatWithPrefix } from "./figures.js";
 import { setContent, syncChildren } from "./widgets.js";
@@ -26,6 +27,7 @@ const stateTexts = {
  * @property {number} copy_count
  * @property {number} sent_bytes
  * @property {string[]} [lacking_servers]
+ * @property {import("./console_meetings.js").Meeting[]} [rebroadcasts]
  */
 
 /** @param {ReplayStatus} status */
@@ -40,18 +42,20 @@ export class ReplayPanel {
   #select = getElement("replay-meeting", HTMLSelectElement);
   #isRefreshing = false;
   #canWatch;
+  #rebroadcasts;
   /** @type {{id: string, successText: string} | undefined} The last command, while some server has not confirmed it. */
   #pendingCommand;
 
   /** @param {import("./console_api.js").Session} session */
   constructor(session) {
     this.#canWatch = session.role === "producer";
+    this.#rebroadcasts = new RebroadcastPanel(session.region_names, () => this.#getPath());
     this.#select.addEventListener("change", () => this.#refreshStatus());
     setInterval(() => document.hidden || Promise.all([this.#refreshStatus(), this.#refreshOutcome()]), refreshIntervalMs);
     const publication = { title: "Publish the replay?", text: "Everybody with a link to this meeting can watch what was on air, except those who were removed.", label: "Publish" };
     bindButton("publish-replay", () => this.#submitCommand(publication, "POST", this.#getPath(), {}));
     bindButton("publish-incomplete", () => this.#submitCommand(publication, "POST", this.#getPath(), { allow_incomplete: true }));
-    const withdrawal = { title: "Withdraw the replay?", text: "It stops for everybody. The recording stays, and you can publish it again.", label: "Withdraw", isDangerous: true };
+    const withdrawal = { title: "Withdraw the replay?", text: "It stops for everybody, and so do its rebroadcasts. The recording stays, and you can publish it again.", label: "Withdraw", isDangerous: true };
     bindButton("withdraw-replay", () => this.#submitCommand(withdrawal, "DELETE", this.#getPath()));
     getElement("replay-removal-form", HTMLFormElement).addEventListener("submit", async (event) => {
       event.preventDefault();
@@ -131,6 +135,7 @@ export class ReplayPanel {
     setVisible("withdraw-replay", isRequested || status.is_waiting === true);
     setVisible("loss-form", !isRequested && status.state !== "deleted");
     setVisible("replay-removal-form", isRequested);
+    this.#rebroadcasts.render(status.rebroadcasts ?? [], status.state === "published");
     setVisible("watch-replay", this.#canWatch && status.state === "published");
     // A new tab does not have this one's storage.
     getElement("watch-replay", HTMLAnchorElement).href = `${getPageURL("/replay").split("#")[0]}#${new URLSearchParams({ token })}`;

@@ -139,3 +139,9 @@ export function getEnglishLanguageName(tag) {
     return tag; // Intl refuses some valid tags, such as those for private use.
   }
 }
+
+/**
+ * Returns a position as a player shows it, such as "4:05" or "1:04:05".
+ * @param {number} seconds
+ */
+export const formatPosition = (seconds) => new Date(1000 * seconds).toISOString().slice(11, 19).replace(/^(00:)?0?/, "");

@@ -41,8 +41,8 @@ export class GreenRoom {
    * @param {import("./speaker_view.js").SpeakerState | undefined} state
    * @param {import("./capture.js").Capture} capture
    */
-  render(state, { isOn, tracks: { screen } }) {
-    this.#screen = screen?.getSettings().displaySurface === "browser" ? undefined : screen;
+  render(state, { isOn, isSharingFile, tracks: { screen } }) {
+    this.#screen = isSharingFile || screen?.getSettings().displaySurface === "browser" ? undefined : screen;
     // The first picture is captured before the browser's dialog returns.
     const isSelecting = isOn.screen && !screen;
     this.#shares.updateShares(isSelecting || this.#screen !== undefined);

@@ -1,6 +1,8 @@
 // Lowers the speakers' volume while an interpreter is heard. The export's languages.go has the same rule for the replay.
 
 const originalGain = 0.15;
+// auth.FirstGuestSpeakerID. A rebroadcast's languages are the replay's, which already have its original at originalGain.
+const rebroadcastSpeakerID = 3072;
 const rampMs = 300;
 // The original returns this long after the interpreter's last word. An interpreter pauses for several seconds to listen.
 const silenceTimeoutMs = 5000;
@@ -31,10 +33,11 @@ export class InterpretationMix {
     if (!isSilent) this.#voiceTime = Math.max(this.#voiceTime, renderTime);
   }
 
-  /** @param {Pick<import("./audio_mixer.js").AudioBlock, "renderTime" | "channels">} block A speaker's. Its samples change. */
-  attenuateSpeaker({ renderTime, channels }) {
+  /** @param {Pick<import("./audio_mixer.js").AudioBlock, "speakerID" | "renderTime" | "channels">} block A speaker's. Its samples change. */
+  attenuateSpeaker({ speakerID, renderTime, channels }) {
+    const minGain = speakerID === rebroadcastSpeakerID ? 0 : originalGain;
     const count = channels[0].length;
-    const [firstGain, endGain] = [renderTime, renderTime + count / samplesPerMs].map((time) => 1 - (1 - originalGain) * this.getAttenuation(time));
+    const [firstGain, endGain] = [renderTime, renderTime + count / samplesPerMs].map((time) => 1 - (1 - minGain) * this.getAttenuation(time));
     if (firstGain === 1 && endGain === 1) return;
     for (const samples of channels) for (let index = 0; index < count; index++) samples[index] *= firstGain + ((endGain - firstGain) * index) / count;
   }

@@ -100,7 +100,7 @@ export class PageProgram {
       for (const [name, track] of Object.entries({ camera: capture.tracks.camera, screen: capture.tracks.screen, nameCard: capture.nameCard })) {
         if (track === sentTracks[name] || track?.readyState === "ended") continue;
         sentTracks[name] = track;
-        this.#sendCommand({ video: { [name]: track ? servePictures(track, name !== "camera") : null } });
+        this.#sendCommand({ video: { [name]: track ? { ...servePictures(track, name !== "camera"), isFile: name === "screen" && capture.isSharingFile } : null } });
       }
     };
     this.#sendCommand({ sessionID: String(++this.#sessionCount) });

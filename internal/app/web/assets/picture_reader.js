@@ -49,6 +49,10 @@ export class PictureReader {
     }, 1000 / pollRate);
   }
 
+  get isFile() {
+    return this.#input.isFile === true;
+  }
+
   get isStopped() {
     return !this.#input.isStill && this.#silenceMs > stopTimeoutMs;
   }

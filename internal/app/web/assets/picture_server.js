@@ -13,7 +13,10 @@ const sampleWidth = 24;
  *   A browser that cannot read a track's frames answers "poll" with the current picture first, and ignores "read".
  */
 
-/** @typedef {{port: MessagePort, isStill: boolean}} VideoInput With isStill, the track's last picture holds until it delivers another. */
+/**
+ * @typedef {{port: MessagePort, isStill: boolean, isFile?: boolean}} VideoInput With isStill, the track's last picture holds until it delivers another.
+ *   With isFile, the screen is a video file, which needs frames more than pixels.
+ */
 
 /** @type {(new (options: {track: MediaStreamTrack}) => {readable: ReadableStream<VideoFrame>}) | undefined} */
 const TrackProcessor = /** @type {any} */ (globalThis).MediaStreamTrackProcessor;

@@ -1,6 +1,6 @@
 // The replay page. It plays from a server of the nearest region, and moves to another when that fails.
 
-import { formatError, getJSON, isPermanentError, registerLinkWorker, RequestError, retry, sendRequest, sleep, token } from "./api.js";
+import { formatError, getJSON, isPermanentError, registerLinkWorker, RequestError, retry, sleep, token } from "./api.js";
 import { showBranding } from "./branding.js";
 import { setText } from "./dom.js";
 import { bindPageLanguage } from "./languages.js";
@@ -9,6 +9,7 @@ import { moveToServerIfBlocked } from "./local_network.js";
 import { translate } from "./messages.js";
 import { selectRegion, shuffleServers } from "./regions.js";
 import { ReplayPlayer } from "./replay_player.js";
+import { ViewingLog } from "./replay_viewing.js";
 
 // This is how long buffered media can outlast a removal or a withdrawal.
 const checkIntervalMs = 10_000;
@@ -27,7 +28,7 @@ async function findSource(serverURLs) {
   const errors = [];
   for (const serverURL of serverURLs) {
     try {
-      const response = await sendRequest(`${serverURL}/api/replay/playback`, { signal: AbortSignal.timeout(serverTimeoutMs) });
+      const response = await viewingLog.requestPlayback(serverURL, { signal: AbortSignal.timeout(serverTimeoutMs) });
       return { serverURL, playback: await response.json() };
     } catch (error) {
       if (isPermanentError(error) || (error instanceof RequestError && error.problem.is_paused)) throw error;
@@ -104,6 +105,7 @@ async function startPage(player) {
 
 bindPageLanguage();
 const player = new ReplayPlayer();
+const viewingLog = new ViewingLog(player.video);
 startPage(player).catch((error) => {
   player.clearSource();
   setText("notice", formatError(error));

@@ -1,6 +1,6 @@
 // The replay's video element, with its chapters and captions.
 
-import { createElement, getElement, setVisible } from "./dom.js";
+import { createElement, formatPosition, getElement, setVisible } from "./dom.js";
 import { getCaptionLabel, getChosenLanguage, setChosenLanguage } from "./languages.js";
 import { translate } from "./messages.js";
 import { SoundLanguageSelect } from "./sound_language.js";
@@ -16,12 +16,6 @@ const viewingStateKey = "replay_state";
  * @property {{start_seconds: number, title: string}[]} chapters
  * @property {{language: string, path: string, is_automatic?: boolean}[]} captions
  */
-
-/**
- * Returns a position as a player shows it, such as "4:05" or "1:04:05".
- * @param {number} seconds
- */
-const formatPosition = (seconds) => new Date(1000 * seconds).toISOString().slice(11, 19).replace(/^(00:)?0?/, "");
 
 export class ReplayPlayer {
   video = getElement("video", HTMLVideoElement);

@@ -11,7 +11,7 @@ const { formatCount, formatDuration, formatShare, formatWithPrefix } = figures;
 const maxAttendeeRowCount = 200;
 // Microsoft's guide to call quality allows 3% of poor streams.
 const minGoodSessionShare = 0.97;
-const fileNames = ["sites", "attendees"];
+const fileNames = ["sites", "attendees", "replay-viewers"];
 
 /**
  * @typedef {{meeting: string, rehearsal: string}} Period
@@ -19,6 +19,7 @@ const fileNames = ["sites", "attendees"];
  *     delivered_bytes: number, egress_bytes: number, refusal_count: number, recording_faults: string[]}} Row
  * @typedef {{region: string, site: string, subject: string, name: string, seconds: number, supplying_seconds: number, reason_index: number, has_good_session: boolean | null}} Attendee
  * @typedef {Period & {start?: string, end: string, cap_share: number, raised_cap_share: number, reasons: import("./console_api.js").Reason[], total: Row, rows: Row[], attendees: Attendee[],
+ *     replay_viewers: {subject: string, name: string, seconds: number}[],
  *     timeline: import("./chart.js").Point[], warnings: string[], advice: string[], log: import("./widgets.js").LogEntry[] | null, speakers: {id: number, name: string}[] | null}} Report
  */
 
@@ -97,6 +98,20 @@ function renderAttendees({ attendees, reasons }) {
 }
 
 /** @param {Report} report */
+function renderReplayViewers({ replay_viewers: viewers }) {
+  const filter = foldText(getElement("viewer-filter", HTMLInputElement).value.trim());
+  const matches = viewers.filter((row) => foldText(`${row.name} ${row.subject}`).includes(filter));
+  const shown = matches.slice(0, maxAttendeeRowCount);
+  setVisible("replay-content", viewers.length > 0);
+  renderTable("replay-viewers", [
+    { title: "Name", isText: true, getContent: (row) => row.name || "–" },
+    { title: "Subject", isText: true, getContent: (row) => row.subject },
+    { title: "Watched", getContent: (row) => formatDuration(row.seconds) },
+  ], shown, (row) => row.subject);
+  setText("viewer-count", `Showing ${formatCount(shown.length)} of ${formatCount(matches.length)}. A part that somebody watched twice counts once.`);
+}
+
+/** @param {Report} report */
 function renderCharts({ start, end, timeline }) {
   if (start) drawCharts(timeline, [Date.parse(start) / 1000, Date.parse(end) / 1000]);
 }
@@ -114,7 +129,7 @@ function clearReport(summary) {
   setText("title", "Report");
   setText("summary", summary);
   renderAlerts([]);
-  setVisible("content", false);
+  for (const id of ["content", "replay-content"]) setVisible(id, false);
   enableDownloads(false);
 }
 
@@ -125,6 +140,7 @@ function renderReport(report) {
   const raisedCap = `An operator raised the egress cap from ${figures.formatShare(report.cap_share)} to ${figures.formatShare(report.raised_cap_share)}. The actions below say when.`;
   renderAlerts([...report.warnings, ...report.advice, ...(report.raised_cap_share > 0 ? [raisedCap] : []), ...report.total.recording_faults.map((fault) => `Recording on ${fault}.`)]);
   setVisible("content", Boolean(report.start));
+  renderReplayViewers(report);
   if (!report.start) {
     setText("summary", "There are no figures. A report covers the time in which the meeting is live and has attendees.");
     return;
@@ -175,6 +191,7 @@ await startPage(async (session) => {
   setVisible("commands", true);
   selector.addEventListener("change", () => runCommand(loadReport));
   for (const id of ["attendee-filter", "reason-filter"]) getElement(id, HTMLElement).addEventListener("input", () => renderAttendees(report));
+  getElement("viewer-filter", HTMLElement).addEventListener("input", () => renderReplayViewers(report));
   for (const name of fileNames) bindButton(`download-${name}`, () => runCommand(() => downloadFile(report, `${name}.csv`)));
   addEventListener("resize", () => renderCharts(report));
 });

@@ -4,6 +4,7 @@ import { AgentProgram } from "./agent_program.js";
 import { formatError, linkParameters, requestMeeting, retry, sleep, token } from "./api.js";
 import { Capture, deviceSources } from "./capture.js";
 import { bindButton, bindCopyButton, getElement, ignoreRepeatedClicks, setText, setVisible } from "./dom.js";
+import { FilePlayer } from "./file_player.js";
 import { findMissingFeature } from "./frame_player.js";
 import { GreenRoom } from "./green_room.js";
 import { openAgent, quotedLink } from "./handoff.js";
@@ -22,6 +23,8 @@ const renderIntervalMs = 100;
 const uploadDurationMs = 5000;
 // Only a guest has one: an attendee who speaks at a producer's invitation.
 const attendeeToken = linkParameters.get("attendee_token");
+// A producer who plays a file does not expect their own microphone and camera to open.
+const isFileOnly = linkParameters.has("file_only");
 
 const readClocks = () => ({ wallTime: Date.now(), pageTime: performance.now() });
 
@@ -69,6 +72,8 @@ class SpeakerPage {
   #inset = new Tile();
   #meter;
   #greenRoom;
+  /** @type {FilePlayer | undefined} The agent's page cannot send a file's sound. */
+  #filePlayer;
   #getNetworkHint;
 
   /**
@@ -88,6 +93,7 @@ class SpeakerPage {
     this.#inset.element.classList.add("is-inset");
     getElement("preview-stage", HTMLElement).prepend(this.#preview.element, this.#inset.element);
     this.#greenRoom = new GreenRoom(program);
+    if (!meeting.is_agent) this.#filePlayer = new FilePlayer(this.#capture);
   }
 
   /** Runs until the program fails. */
@@ -114,7 +120,8 @@ class SpeakerPage {
       this.#leaveAfterSleep();
       this.#render();
     }, renderIntervalMs);
-    void this.#capture.openDevices();
+    if (isFileOnly) this.#capture.keepDevicesOff();
+    else void this.#capture.openDevices();
     if (isReloadWhileJoined && !this.#capture.isClosed) void this.#join();
   }
 
@@ -237,7 +244,8 @@ class SpeakerPage {
   #render() {
     const hasOtherPublisher = this.#hasOtherPublisher();
     renderControls(this.#capture, hasOtherPublisher, this.#lastState?.publisher_off_states);
-    const previewName = this.#capture.tracks.screen ? "Your screen" : `${this.#meeting.participant_name} (you)`;
+    const sharedName = this.#capture.isSharingFile ? "file" : "screen";
+    const previewName = this.#capture.tracks.screen ? `Your ${sharedName}` : `${this.#meeting.participant_name} (you)`;
     this.#preview.show(hasOtherPublisher ? "Preview, not what is sent" : previewName, true, false);
     this.#inset.show(this.#capture.isPresenting ? "You" : "", true, false);
     this.#hasLostShare &&= !this.#capture.tracks.screen;
@@ -249,7 +257,8 @@ class SpeakerPage {
     if (isCameraStopped) warnings.push("Your camera has stopped, so the others do not see you. Turn it off and on, or select another");
     if (this.#publishing && this.#capture.isSoundBlocked) warnings.push("Select Turn on sound, so that the others can hear you");
     const hasPicture = this.#capture.isOn.screen || (this.#capture.isOn.camera && !isCameraStopped) || hasOtherPublisher;
-    renderState(this.#state, this.#capture.isOn.microphone || hasOtherPublisher, this.#publishing !== undefined, warnings, this.#capture.isPresenting, hasPicture);
+    renderState(this.#state, this.#capture.isOn.microphone || hasOtherPublisher, this.#publishing !== undefined, warnings, this.#capture.isPresenting ? sharedName : "", hasPicture);
+    this.#filePlayer?.render(this.#state, this.#publishing !== undefined);
     this.#meter.render();
     const joinButton = getElement("join", HTMLButtonElement);
     setText("join", this.#publishing ? "Leave" : "Join the meeting");

@@ -1,5 +1,6 @@
 // Encodes a speaker's video layers in the worker.
 
+import { getCameraHeight } from "./camera_height.js";
 import { frameKinds } from "./frame_playback.js";
 import { PictureReader } from "./picture_reader.js";
 import { getPageTime } from "./playback_clock.js";
@@ -34,6 +35,9 @@ const maxHeldFrameCount = 12;
 const flushDelayMs = 70;
 const maxFlushedPixelCount = 640 * 360;
 let needsFlush = false;
+
+/** @param {number} bitrate */
+const getMaxFilePixelCount = (bitrate) => (getCameraHeight(bitrate) ** 2 * 16) / 9;
 
 /**
  * @param {number} width
@@ -92,7 +96,7 @@ class LayerEncoder {
     const [now, source] = [getPageTime(), this.selectSource(sources)];
     // A picture can be older than the repetition of its predecessor. It then waits for its own repetition.
     if (captureTime < this.#captureTime + 1) return;
-    const config = this.#selectConfig(picture, source === sources.screen);
+    const config = this.#selectConfig(picture, source === sources.screen && !source?.isFile, source?.isFile ? getMaxFilePixelCount(this.#bitrate) : Infinity);
     const isBusy = this.#isFlushing || (this.#encoder?.encodeQueueSize ?? 0) >= maxQueuedFrameCount;
     const action = now < this.#nextFrameTime || isBusy ? skipFrame : this.#core.selectAction(frameKinds.indexOf(this.#format.kind), config.bitrate, captureTime);
     if (action === skipFrame) return;
@@ -124,11 +128,12 @@ class LayerEncoder {
   /**
    * @param {VideoFrame} picture
    * @param {boolean} isScreen
+   * @param {number} maxSourcePixelCount
    */
-  #selectConfig({ displayWidth, displayHeight }, isScreen) {
+  #selectConfig({ displayWidth, displayHeight }, isScreen, maxSourcePixelCount) {
     const { kind, maxPixelCount, maxScreenPixelCount = maxPixelCount, frameRate } = this.#format;
     const share = kind === "main" ? this.qualityShare : 1;
-    const pixelCount = share * Math.min(displayWidth * displayHeight, isScreen ? maxScreenPixelCount : maxPixelCount, needsFlush && !isScreen ? maxFlushedPixelCount : Infinity);
+    const pixelCount = share * Math.min(displayWidth * displayHeight, maxSourcePixelCount, isScreen ? maxScreenPixelCount : maxPixelCount, needsFlush && !isScreen ? maxFlushedPixelCount : Infinity);
     const scale = Math.sqrt(pixelCount / (displayWidth * displayHeight));
     const [width, height] = [displayWidth, displayHeight].map((length) => Math.max(2 * Math.floor(Math.round(length * scale) / 2), 16));
     const framerate = Math.min(frameRate, isScreen ? screenFrameRate : Infinity);
@@ -232,7 +237,7 @@ export class VideoPublisher {
       const input = change[name];
       if (input === undefined) continue;
       this.#sources[name]?.close();
-      const pollRate = name === "camera" ? videoLayers[0].frameRate : screenFrameRate;
+      const pollRate = name === "camera" || input?.isFile ? videoLayers[0].frameRate : screenFrameRate;
       this.#sources[name] = input ? new PictureReader(input, pollRate, (dated) => this.#handlePicture(name, dated)) : undefined;
     }
   }

@@ -69,14 +69,14 @@ function describeState(state, isMicrophoneOn, isJoined, hasPicture) {
  * @param {boolean} isMicrophoneOn
  * @param {boolean} isJoined This page publishes, or reconnects without a click.
  * @param {string[]} pageWarnings
- * @param {boolean} [isPresenting]
+ * @param {"screen" | "file" | ""} [sharedName] What the speaker presents.
  * @param {boolean} [hasPicture]
  */
-export function renderState(state, isMicrophoneOn, isJoined, pageWarnings, isPresenting, hasPicture = true) {
+export function renderState(state, isMicrophoneOn, isJoined, pageWarnings, sharedName, hasPicture = true) {
   const [text, tone, explanation] = describeState(state, isMicrophoneOn, isJoined, hasPicture);
   setPill("phase", text, tone);
-  const screenNote = state?.is_active ? " They see your screen, whoever talks." : " Your screen is still shared, and can be shown at any time.";
-  setText("explanation", explanation + (isPresenting && tone === "live" ? screenNote : ""));
+  const screenNote = state?.is_active ? ` They see your ${sharedName}, whoever talks.` : ` Your ${sharedName} is still shared, and can be shown at any time.`;
+  setText("explanation", explanation + (sharedName && tone === "live" ? screenNote : ""));
   setText("banner", state?.view.banner ?? "");
   setVisible("producer-mute", state?.state === "connected" && state.is_muted && state.is_on_stage);
   renderSavedState(state);

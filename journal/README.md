@@ -75,6 +75,7 @@ Each file of `decisions/` gives one problem, the options that were tried with th
 - [The budget pays first for what earns](decisions/paying-for-what-earns.md)
 - [Subjects, lists of people and verified addresses](decisions/people-lists.md)
 - [The bit rate that the mesh is planned for](decisions/planned-bitrate.md)
+- [Playing a file](decisions/playing-a-file.md)
 - [Networks that police UDP](decisions/policed-udp.md)
 - [Policers below the rate of video](decisions/policers-below-video-rate.md)
 - [Frames, room displays and calendar files](decisions/portals-and-rooms.md)
@@ -89,8 +90,10 @@ Each file of `decisions/` gives one problem, the options that were tried with th
 - [Checking stored data, and refilling a disk](decisions/recording-integrity.md)
 - [Saving chunks: acknowledgments, replication and resends](decisions/recording-replication.md)
 - [The seal](decisions/recording-seal.md)
+- [Rebroadcast](decisions/rebroadcast.md)
 - [Recovering from storms, large frames and outages](decisions/recovery.md)
 - [Replay](decisions/replay.md)
+- [Who watched a replay](decisions/replay-viewers.md)
 - [The floor starts only the first cells](decisions/restart-of-many-cells.md)
 - [What a server costs, and against what](decisions/server-cost.md)
 - [Adding and retiring servers](decisions/server-membership.md)

@@ -24,6 +24,8 @@ processes that they compared logs with. If the region has no note of such a star
 since the others have its seal. The rule needs no mark from a restore, so it also applies where one came too late; those two variants have no test.
 
 - A first version used only the notes. The test kills the witnesses within their second of buffering, so the commands are needed too.
+- The second version gave a false 3 in 1 of 2,000 campaign seeds, 13001071, and would have after any restart of a whole region before a meeting's first speaker: a server writes no note until then, while the others remember it.
+  A start now counts only if it ran for 0.5 s after the first entry, and the rule is off if notes were deleted. `TestRestartOfAWholeRegionBeforeItsFirstNoteOrAfterADeletionKeepsTheExportComplete`.
 - One lost start without a command is no evidence, since a process can end before its first note.
 
 **Tests.** The marked test passes. `TestExportIsUnverifiedOnlyIfARegionLostAllDisksBeforeItLearnedOfTheEnd` has both directions.

@@ -55,6 +55,24 @@ The old test of a damaged spool expected 3 for lost chunks that their program ha
 - **Real processes.** Of 18 earlier reproduction cases about exports and backups, 17 are right. The other expects 0 after a crash on air with an empty spool, which now gives 3 by design.
 - **Simulated.** The converter and 1b181d26 gave the same status for 363 exports and 1,571 backups of that release's servers.
 
+### A second campaign
+
+**Simulated,** 2,000 seeds from 13,000,001, with [the dating at the export](dating-at-the-export.md). 23 failed, and all but the false 3 also fail on e7dc94a6.
+
+| Seeds | Result |
+| --- | --- |
+| 13000996 | A false 0, of [the remaining case](#what-no-record-can-show): a speaker's region paused 0.3 s after the start of a `start_live` meeting, before any server had named them. |
+| 13001071 | A false 3 of the new rule for [emptied regions](../bugs/n-restore21-meeting-unknown-to-the-backup.md). It is corrected, and only that seed was run again. |
+| 13000337 | A cleared sound check is resent after a restore, as n-campaign11 describes. |
+| 13001860, 13001312 | First frames are stored twice (J-13). In the second, a full disk and a power loss probably undid the removal of the provisional file, whose chunks the checker then takes for unsent. |
+| 13000036, 13001865, 13000985 | Speakers never finish saving after a deletion and a restore. An incomplete export lacks saved media after an old disk and a power loss. A programme lacks a key frame. None was traced. |
+| 15 others | 9 `cross_region_peer`, 3 `liveness_picture`, and 3 `egress_cap` with no delivered byte. None was traced. |
+
+12000153, which had given a false 3, passes.
+
+**Real processes.** Of 89 earlier reproduction cases about recordings, off-air media, encoders, fallback regions and the audience's text, 88 are right. The other is the crash on air that now gives 3.
+Three needed a second run: two for a missing program or module, and one whose page showed no picture on an overloaded computer.
+
 ## What went wrong on the way
 
 - Making the fixtures showed a bug of 1b181d26: an agent that was stopped within 1 s of a delayed frame did not wait for its last report, and left the export at 3. The wait for delayed frames now ends with the source.

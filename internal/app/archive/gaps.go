@@ -49,6 +49,9 @@ func (archive *Archive) BuildReport(rule *history.Rule) Report {
 
 // reportEmptiedRegions reports the regions that have signed the seal on empty disks.
 func (archive *Archive) reportEmptiedRegions(report *Report, rule *history.Rule) {
+	if slices.ContainsFunc(archive.deleted, isHistory) {
+		return
+	}
 	for index, region := range archive.GetRegions() {
 		if archive.seal.HasRegion(region.Name) && rule.HasLostAllDisks(index) {
 			report.AddProblem(Unverified, "region %s lost all its disks during the meeting, and can have recorded media and text that no other region knows of", region.Name)

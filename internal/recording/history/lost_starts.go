@@ -2,11 +2,15 @@ package history
 
 import (
 	"slices"
+	"time"
 
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/deployment"
 )
+
+// firstNoteDelay bounds the time from a meeting's first entry until a server's disk has a note. It can write none before that entry.
+const firstNoteDelay = 500 * time.Millisecond
 
 // lostStarts has the starts of one region's servers that the control log or another region names, and no note of that region does.
 type lostStarts struct {
@@ -32,9 +36,12 @@ func (rule *Rule) findLostStarts(region int, survivors []*observer) lostStarts {
 		}
 		return isLost
 	}
+	first := rule.graph.placeEvent(GetServerClock(rule.entries[0].Stamp.Incarnation), rule.entries[0].Stamp.Time)
 	for _, author := range rule.collector.observers {
 		for id, match := range author.matches {
-			addStart(match.server, id, match.time)
+			if match.time.Add(-firstNoteDelay) >= first.getInterval(id).latest {
+				addStart(match.server, id, match.time)
+			}
 		}
 	}
 	for _, entry := range rule.entries {
@@ -47,11 +54,15 @@ func (rule *Rule) findLostStarts(region int, survivors []*observer) lostStarts {
 
 // HasLostAllDisks reports whether region ran the meeting on disks that it lost before it learned of the end. Its seal says nothing
 // of that time. One start can have ended before its first note, so the evidence must be a command, or starts of two servers.
+// The result means nothing after a deletion of notes.
 func (rule *Rule) HasLostAllDisks(region int) bool {
 	survivors := slices.DeleteFunc(rule.collector.getObservers(0), func(author *observer) bool { return !author.hasClock || author.region != region })
-	lost := rule.findLostStarts(region, survivors)
 	endIndex := slices.IndexFunc(rule.entries, func(entry control.Entry) bool { return entry.Kind == control.EndMeeting && !entry.IsVersion1 })
-	if endIndex < 0 || len(survivors) == 0 || !lost.hasIssuer && lost.servers.CountServers() < 2 {
+	if endIndex < 0 || len(survivors) == 0 {
+		return false
+	}
+	lost := rule.findLostStarts(region, survivors)
+	if !lost.hasIssuer && lost.servers.CountServers() < 2 {
 		return false
 	}
 	stamp := rule.entries[endIndex].Stamp

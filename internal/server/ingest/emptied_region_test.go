@@ -53,3 +53,33 @@ func TestExportIsUnverifiedOnlyIfARegionLostAllDisksBeforeItLearnedOfTheEnd(t *t
 		})
 	}
 }
+
+func TestRestartOfAWholeRegionBeforeItsFirstNoteOrAfterADeletionKeepsTheExportComplete(t *testing.T) {
+	for name, hasSoundCheck := range map[string]bool{"before the first note": false, "after a deletion": true} {
+		t.Run(name, func(t *testing.T) {
+			config := getDefaultConfig()
+			config.startLive, config.speakerRegions, config.regionCount = false, []int{0}, 2
+			cluster := newCluster(t, config)
+			if cluster.RunFor(2 * startupTime); hasSoundCheck {
+				cluster.startSpeakers()
+				cluster.command(1, moveOnStage, 3*time.Second)
+				cluster.speakers[1].leaveAndStop()
+				cluster.RunFor(15 * time.Second)
+				cluster.deleteSoundCheck()
+				cluster.setPublishing(true)
+			}
+			for _, server := range cluster.servers[config.serverCount:] {
+				server.killProcess()
+			}
+			for _, server := range cluster.servers[config.serverCount:] {
+				cluster.startServer(server)
+			}
+			cluster.RunFor(2 * startupTime)
+			cluster.startSpeakers()
+			cluster.command(0, moveOnStage, time.Second)
+			cluster.command(0, goLive, 3*time.Second)
+			cluster.command(0, endMeeting, 5*time.Second)
+			cluster.exportBackups(cluster.takeBackups()).checkStatus(archive.Complete, "")
+		})
+	}
+}

@@ -55,15 +55,25 @@ func (page *page) checkNothingPlays() {
 	page.checkTrue(fmt.Sprintf(`probe.toneBlockCounts[%d] === 0 && !probe.getTiles("body").some(({width}) => width === %d)`, fileFrequency, fileWidth))
 }
 
-// waitForSync waits until three flashes in a row are shown with their tones. A busy machine delays pictures for a while, and a fault for good.
+// waitForSync waits until three flashes in a row reach the video element with their tones. A busy machine delays pictures for a while, and a fault for good.
 func (page *page) waitForSync() {
 	page.t.Helper()
 	// ITU-R BT.1359 finds sound that leads by 90 ms, or lags by 185 ms, acceptable.
 	const minSkewMs, maxSkewMs, sampleCount, maxToneCount = -185, 90, 3, 30
 	hasStalled := testutil.WatchForStall(page.t)
-	page.execute(`probe.watchFlashes(document.querySelector("#stage video")); probe.soundOnsets = []; probe.flashOnsets = []`)
+	page.execute(`[probe.soundOnsets, window.deliveredFlashes] = [[], []];
+		const [context, track] = [new OffscreenCanvas(1, 1).getContext("2d", {willReadFrequently: true}), document.querySelector("#stage video").srcObject.getTracks()[0].clone()];
+		let wasWhite = true;
+		new MediaStreamTrackProcessor({track}).readable.pipeTo(new WritableStream({write(frame) {
+			const time = performance.timeOrigin + performance.now();
+			context.drawImage(frame, 4, 4, 16, 8, 0, 0, 1, 1);
+			frame.close();
+			const isWhite = context.getImageData(0, 0, 1, 1).data[0] > 200;
+			if (isWhite && !wasWhite) deliveredFlashes.push(time);
+			wasWhite = isWhite;
+		}}))`)
 	waitUntil(page.t, func() error {
-		played := getValue[onsets](page, "({soundOnsets: probe.soundOnsets, flashOnsets: probe.flashOnsets})")
+		played := getValue[onsets](page, "({soundOnsets: probe.soundOnsets, flashOnsets: deliveredFlashes})")
 		for end := sampleCount; end <= len(played.Sound); end++ {
 			if skews := matchOnsets(played.Sound[end-sampleCount:end], played.Flash, nearestOnsetDelay); skews[0] >= minSkewMs && skews[sampleCount-1] <= maxSkewMs {
 				page.t.Logf("picture behind sound after %d tones: %v", end, skews)

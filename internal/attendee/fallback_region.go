@@ -91,10 +91,12 @@ func (attendee *Attendee) superviseRegion() {
 	search.hasSwitched = search.hasSwitched && attendee.state != Joined
 	attendee.renewLinks()
 	hasMedia := connection.sampleCount > 0 && attendee.mesh.GetManifestAge() < failoverDelay
+	// A server that has nothing to send is silent for longer than failoverDelay, and one lost segment makes it suspect.
+	isBrieflySuspect := connection.primary.isEstablished() && attendee.now.Sub(connection.suspectSince) < failoverDelay
 	switch {
 	case attendee.now.Sub(search.contactTime) < failoverDelay || connection.primary.isEstablished() && connection.suspectSince == 0:
 		attendee.endRegionSearch()
-	case hasMedia && deployment.IsFallbackServer(attendee.mesh.GetSigner()) != cells.isInFallbackRegion():
+	case hasMedia && deployment.IsFallbackServer(attendee.mesh.GetSigner()) != cells.isInFallbackRegion() && !isBrieflySuspect:
 		attendee.switchRegion()
 	case hasMedia:
 		attendee.endRegionSearch()

@@ -47,9 +47,6 @@ type Egress struct {
 	// Cap is the largest share of the delivered bytes that servers send. A value above 1 lifts the cap, for
 	// benchmarks in which servers feed everybody.
 	Cap float64 `yaml:"cap"`
-	// Allocator lets package allocator decide what a cell sends. It shortens the loss of audio after faults. It is off because
-	// video returns later, and a split region exceeds Cap for longer. Turn it on only to compare the policies. See journal/decisions/allocator.md.
-	Allocator bool `yaml:"allocator"`
 }
 
 func getDefaultMesh() Mesh {

@@ -3,13 +3,14 @@ package allocator
 import (
 	"cmp"
 	"slices"
+	"sort"
 	"time"
 
 	"example.com/meshrelay/internal/base/clock"
 )
 
 // A copy that exceeds the plan is evicted after pausedExcessDuration if it is paused, and otherwise after maxExcessDuration. A late
-// key frame lowers the credit for less time than that.
+// key frame lowers the credit for less time than that, and the income of members that have moved here follows them sooner.
 const pausedExcessDuration, maxExcessDuration = 500 * time.Millisecond, 2 * time.Second
 
 // Copy is one stripe that the server sends to one member.
@@ -26,6 +27,8 @@ type Copy struct {
 	Rank, GroupRank Rank
 	// AdmissionTime is when the receiver first had media. Within one GroupRank, the earlier receiver is paid first.
 	AdmissionTime clock.Instant
+	// IsPlaying is true for video that its receiver is decoding. It is not paused, since it could resume only at a key frame.
+	IsPlaying bool
 	// Decision is the previous one, until Allocate replaces it.
 	Decision
 }
@@ -63,6 +66,14 @@ type Allocation struct {
 	rates classRates
 	// precedingRates holds, for each rank, the part of rates of its class up to and including that rank.
 	precedingRates [rankCount]float64
+	// leafAudio holds the copies of LeafAudioClass that stay in the plan, in the order of payment.
+	leafAudio []paidCopy
+}
+
+// paidCopy has the AdmissionTime of a copy, and the rate of the copies of its class that precede it.
+type paidCopy struct {
+	admissionTime clock.Instant
+	precedingRate float64
 }
 
 // Allocate sorts copies into the order of payment, and sets the Decision of each.
@@ -104,6 +115,9 @@ func (allocation *Allocation) evictCopies(now clock.Instant, copies []Copy, rate
 			own.State = Evicted
 			continue
 		}
+		if class == LeafAudioClass {
+			allocation.leafAudio = append(allocation.leafAudio, paidCopy{own.AdmissionTime, allocation.rates[class]})
+		}
 		allocation.rates[own.Rank.GetClass()] += own.Rate
 		allocation.precedingRates[own.Rank] += own.Rate
 	}
@@ -131,9 +145,10 @@ func (allocation *Allocation) pauseCopies(copies []Copy, rates *classRates) {
 
 // decideGroup sets the state of the copies of one group, which follow precedingRate of their class. It returns the rate that they take.
 func (capacity *Capacity) decideGroup(group []Copy, precedingRate float64, rates *classRates) (rate float64) {
-	wasSent, wasPaused := false, false
+	wasSent, wasPaused, isPlaying := false, false, false
 	for index := range group {
 		rate, wasSent, wasPaused = rate+group[index].Rate, wasSent || group[index].State == Sent, wasPaused || group[index].State == Paused
+		isPlaying = isPlaying || group[index].IsPlaying
 	}
 	class, budget := group[0].GroupRank.GetClass(), &capacity.Resume
 	if wasSent && !wasPaused || class.isAudio() {
@@ -142,7 +157,7 @@ func (capacity *Capacity) decideGroup(group []Copy, precedingRate float64, rates
 	// An earning group may be larger than the whole limit, and without it the cell would never have credit. So it only has to
 	// begin in the first half.
 	limit := budget.getClassLimit(class, rates)
-	isPaused := capacity.CanPause && precedingRate+rate > limit && (class != EarningClass || precedingRate >= limit/2)
+	isPaused := capacity.CanPause && !isPlaying && precedingRate+rate > limit && (class != EarningClass || precedingRate >= limit/2)
 	for index := range group {
 		switch own := &group[index]; {
 		case own.State == Evicted:
@@ -165,6 +180,8 @@ func (allocation *Allocation) GetRoom(rank Rank, isReplacement bool) float64 {
 	limit := capacity.Admission.getClassLimit(class, &allocation.rates)
 	planLimit, sendLimit := capacity.Plan.getClassLimit(class, &allocation.rates), capacity.Send.getClassLimit(class, &allocation.rates)
 	switch {
+	case !isReplacement && capacity.IsFull && class > PictureClass:
+		return 0
 	case !isReplacement && (class.isAudio() || capacity.CanPause):
 	case !isReplacement:
 		limit = min(limit, capacity.Resume.getClassLimit(class, &allocation.rates))
@@ -174,4 +191,14 @@ func (allocation *Allocation) GetRoom(rank Rank, isReplacement bool) float64 {
 		limit = max(limit, min(planLimit, sendLimit))
 	}
 	return limit - allocation.precedingRates[rank]
+}
+
+// SumLaterAudio returns the bytes per second of LeafAudioClass whose receivers first had media after admissionTime. A receiver
+// that reconnects displaces those.
+func (allocation *Allocation) SumLaterAudio(admissionTime clock.Instant) float64 {
+	index := sort.Search(len(allocation.leafAudio), func(index int) bool { return allocation.leafAudio[index].admissionTime > admissionTime })
+	if index == len(allocation.leafAudio) {
+		return 0
+	}
+	return allocation.rates[LeafAudioClass] - allocation.leafAudio[index].precedingRate
 }

@@ -158,3 +158,25 @@ func TestSentVideoFitsWhatAudioLeavesOfRandomPlans(t *testing.T) {
 		}
 	}
 }
+
+func TestPlayingCopyIsNotPaused(t *testing.T) {
+	copies := []allocator.Copy{newCopy(0, stripe.FullLevel, 500, 100), newCopy(1, stripe.FullLevel, 50, 100), newCopy(2, stripe.FullLevel, 20, 100)}
+	allocator.Allocate(startTime, copies, newCapacity(1000, 1000))
+	copies[1].IsPlaying = true
+	allocator.Allocate(startTime, copies, newCapacity(100, 1000))
+	checkStates(t, "room for one", copies, allocator.Sent, allocator.Sent, allocator.Paused)
+}
+
+func TestFullCellAdmitsOnlyAudioThePictureAndEarningVideo(t *testing.T) {
+	capacity := newCapacity(1000, 1000)
+	capacity.IsFull = true
+	allocation := allocator.Allocate(startTime, nil, capacity)
+	for rank, expected := range map[allocator.Rank]float64{
+		allocator.GetRank(stripe.AudioLevel, 1, true): 1000, allocator.GetRank(stripe.PictureLevel, 1, true): 1000, allocator.GetRank(stripe.FullLevel, 50, true): 1000,
+		allocator.GetRank(stripe.ThumbnailLevel, 1, true): 0, allocator.GetRank(stripe.FullLevel, 2, true): 0,
+	} {
+		if room := allocation.GetRoom(rank, false); room != expected {
+			t.Errorf("the room of class %d is %v, expected %v", rank.GetClass(), room, expected)
+		}
+	}
+}

@@ -16,7 +16,7 @@ const (
 	creditRatio, ampleCreditRatio = 1.3, 3.0
 	// Video can earn if all of it would deliver earningMargin times Conditions.BreakEvenRate, which allows for missed frames.
 	earningMargin = 1.5
-	// startShare of the floor goes to EarningClass if the floor cannot pay for all audio anyway.
+	// startShare of the floor is planned for EarningClass. It is paid before LeafAudioClass if the floor cannot pay for all audio anyway.
 	startShare = 0.4
 	// Control messages lower the rate for audio by at most maxControlShare. More is a burst of joins, which waits for audio.
 	maxControlShare = 0.25
@@ -63,6 +63,8 @@ type Conditions struct {
 	IsAwaitingCredit, IsHoldingPlan bool
 	// IsIdle is true while nothing is published, and IsRefusingAudio just after the budget has failed to pay for audio.
 	IsIdle, IsRefusingAudio bool
+	// IsDeferringChunks is true for ReportDelay after a planned chunk has had to wait for the budget.
+	IsDeferringChunks bool
 	// IsYieldingFloor is true while the floor pays for the video of other cells first.
 	IsYieldingFloor bool
 }
@@ -95,6 +97,8 @@ type Capacity struct {
 	CanPause bool
 	// CanEarn is true if the video that the members could play earns more than the floor, and NeedsCredit if it does not amply yet.
 	CanEarn, NeedsCredit bool
+	// IsFull is true while the bursts of the present copies exhaust the budget, whatever their mean rate leaves.
+	IsFull bool
 	// IsAdmittingAudioOnly is true while newcomers get no video.
 	IsAdmittingAudioOnly bool
 }
@@ -104,6 +108,7 @@ func EstimateCapacity(conditions *Conditions) Capacity {
 	hasCredit := conditions.Allowance > creditRatio*conditions.FloorRate
 	capacity := Capacity{
 		CanEarn:  hasCredit || conditions.PossibleDelivery > earningMargin*conditions.BreakEvenRate,
+		IsFull:   conditions.IsDeferringChunks,
 		CanPause: conditions.IsHoldingPlan || conditions.IsIdle || conditions.IsRefusingAudio,
 	}
 	capacity.NeedsCredit = capacity.CanEarn && conditions.Allowance < ampleCreditRatio*conditions.FloorRate
@@ -114,13 +119,13 @@ func EstimateCapacity(conditions *Conditions) Capacity {
 	case hasCredit || conditions.IsHoldingPlan:
 		capacity.Order = PlanFirst
 	}
-	capacity.IsAdmittingAudioOnly = !hasCredit && capacity.Order != CreditFirst && conditions.BacklogAge > cohortTimeout &&
+	capacity.IsAdmittingAudioOnly = !hasCredit && !conditions.IsHoldingPlan && capacity.Order != CreditFirst && conditions.BacklogAge > cohortTimeout &&
 		(!capacity.CanEarn || conditions.AudioJoinBytes < audioJoinDuration.Seconds()*(conditions.FloorRate-conditions.AudioRate))
 	capacity.Send = conditions.estimateSendBudget(&capacity, 0)
 	burstRate := min(conditions.AudioRate, conditions.FloorRate) + min(conditions.EarningRate, conditions.FloorRate)
 	capacity.Resume = conditions.estimateSendBudget(&capacity, BurstDuration.Seconds()*burstRate)
 	capacity.Plan, capacity.Admission = conditions.divideAllowance(conditions.PlanAllowance, planShare), conditions.estimateAdmissionBudget()
-	if capacity.Order == CreditFirst {
+	if capacity.CanEarn { // Otherwise a cell that has lost its credit would have no room for the copies that earn it.
 		capacity.Plan.StartRate, capacity.Admission.StartRate = startShare*conditions.FloorRate, admissionShare*startShare*conditions.FloorRate
 	}
 	return capacity

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/meshrelay/internal/protocol/media/stripe"
 	"example.com/meshrelay/internal/server/allocator"
 )
 
@@ -71,5 +72,15 @@ func TestOnlyABacklogThatTheFloorPaysForGetsAudioAlone(t *testing.T) {
 		if isAudioOnly := allocator.EstimateCapacity(&conditions).IsAdmittingAudioOnly; isAudioOnly != test.expected {
 			t.Errorf("IsAdmittingAudioOnly is %t after %v with %.0f bytes of joins, expected %t", isAudioOnly, test.age, test.joinBytes, test.expected)
 		}
+	}
+}
+
+func TestCellWithoutCreditHasRoomForTheCopiesThatEarnIt(t *testing.T) {
+	conditions := newConditions()
+	conditions.ControlRate, conditions.AudioRate = floorRate/2, floorRate/2
+	copies := []allocator.Copy{newCopy(0, stripe.AudioLevel, 1, conditions.AudioRate)}
+	allocation := allocator.Allocate(startTime, copies, allocator.EstimateCapacity(&conditions))
+	if room := allocation.GetRoom(allocator.GetRank(stripe.FullLevel, 500, true), true); room < conditions.FullRate {
+		t.Errorf("the room for an earning copy is %.0f bytes/s, expected at least %.0f", room, conditions.FullRate)
 	}
 }

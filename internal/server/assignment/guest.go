@@ -28,6 +28,9 @@ type GuestKeeper struct {
 	homeTable, localTable, publishedTable *Table
 	// lossTime is the last tick at which the guest region had no coordinator, or 0.
 	homeTime, lossTime clock.Instant
+	// peakCount is the most guests since the guest region was last heard, which was reached at peakTime.
+	peakCount int
+	peakTime  clock.Instant
 	// IsDistant is true if media that crosses the link to the guest region twice may miss its deadline. The owner sets it.
 	IsDistant bool
 }
@@ -79,6 +82,7 @@ func (guest *GuestKeeper) IsHosting() bool {
 // one lacks, so attendees are not told to search for it.
 func (guest *GuestKeeper) HandleTick(now clock.Instant, isAvailable, hasAllSpeakers bool) {
 	guest.Keeper.HandleTick(now, isAvailable)
+	guest.updatePeakCount(now)
 	if now.Sub(guest.homeTime) > partnerTimeout {
 		guest.lossTime = now
 	}

@@ -48,6 +48,9 @@ type Keeper struct {
 	cellCensuses  []Census
 	planner       planner
 	lossHold      lossHold
+	// contactAttendeeCount is the attendees in both regions when the link to the fallback region was last up.
+	contactAttendeeCount int
+	isFallbackLinkDown   bool
 	// resumeTime is the start or the end of the last pause. Siblings seem silent for up to silenceTimeout after it.
 	resumeTime, availableSince, lastTick clock.Instant
 	buffer                               []byte

@@ -14,6 +14,8 @@ import (
 const (
 	// rateGain is the weight of one tick in a rateMeter, which so spans a key frame interval.
 	rateGain = 0.05
+	// With credit, key frames are requested while they would add undecodableShare to the delivery.
+	undecodableShare = 0.05
 	// audioJoinBytes is the egress of a page from its handshake until it has audio.
 	audioJoinBytes = 6_000
 )
@@ -42,6 +44,8 @@ type allocationLoop struct {
 	controlMeter, rescueMeter rateMeter
 	// needsKeyFrames is true if the copies that wait for a key frame would raise the credit that the plan is waiting for.
 	needsKeyFrames bool
+	// decodableShare is the part of the planned delivery that is sent and can be decoded.
+	decodableShare float64
 }
 
 func (loop *allocationLoop) handleTick() {
@@ -72,11 +76,12 @@ func (loop *allocationLoop) measureConditions() allocator.Conditions {
 		NewLeafRate: min(planner.getFeedLimit(), cmp.Or(budget.GetProcessorLimit(), math.Inf(1))),
 		ControlRate: loop.controlMeter.rate, RescueRate: loop.rescueMeter.rate, AudioRate: loop.result.AudioRate, EarningRate: loop.result.EarningRate,
 		SeedRate: loop.tracker.GetSeedLoad(), FullRate: loop.getLevelCost(stripe.FullLevel), WaitingAudioRate: loop.tracker.EstimateWaitingAudioRate(),
-		PossibleDelivery: loop.tracker.EstimateVideoRate(), BreakEvenRate: budget.GetBreakEvenRate(),
+		PossibleDelivery: loop.tracker.EstimateVideoRate() + float64(loop.tracker.GetAbsentCount())*loop.getLevelCost(stripe.FullLevel), BreakEvenRate: budget.GetBreakEvenRate(),
 		JoinBytes:        loop.tracker.GetBacklogBytes() + float64(budget.GetQueuedCount()*loop.getHandshakeBytes()),
 		AudioJoinBytes:   loop.tracker.GetAudioBacklogBytes() + float64(budget.GetQueuedCount()*audioJoinBytes),
 		IsAwaitingCredit: planner.funding.isAwaitingCredit(), IsHoldingPlan: planner.funding.isHoldingPlan(), IsYieldingFloor: planner.isYieldingFloor(),
-		IsIdle: planner.lastIdle == loop.now, IsRefusingAudio: budget.IsVideoBlocked(loop.now),
+		IsDeferringChunks: loop.now.Sub(planner.gate.lastDeferral) < allocator.ReportDelay,
+		IsIdle:            planner.lastIdle == loop.now, IsRefusingAudio: budget.IsVideoBlocked(loop.now),
 	}
 	if !conditions.IsIdle && !loop.tracker.IsRecovering() {
 		conditions.BacklogAge = loop.tracker.GetBacklogAge()
@@ -89,22 +94,56 @@ func (loop *allocationLoop) allocateCopies() {
 	loop.conditions = loop.measureConditions()
 	capacity := allocator.EstimateCapacity(&loop.conditions)
 	loop.copies = loop.tracker.AppendCopies(loop.now, loop.copies[:0], capacity.CanEarn)
+	for index := range loop.copies {
+		own := &loop.copies[index]
+		own.IsPlaying = own.State == allocator.Sent && loop.isPlaying(own.Receiver.(*tracker.Member).Owner.(*client), own.Index)
+	}
 	loop.result = allocator.Allocate(loop.now, loop.copies, capacity)
 	loop.tracker.ApplyAllocation(&loop.result, loop.copies)
-	loop.needsKeyFrames = loop.conditions.IsHoldingPlan && loop.sumUndecodableDelivery() > loop.planner.deliveredRate/2
+	loop.needsKeyFrames = loop.conditions.IsHoldingPlan && loop.isKeyFrameUseful()
+	loop.decodableShare = loop.measureDecodableShare()
 	clear(loop.copies)
 }
 
-// sumUndecodableDelivery returns the bytes per second that the earning copies which are paid would deliver from the next key frame on.
-func (loop *allocationLoop) sumUndecodableDelivery() (rate float64) {
+// isKeyFrameUseful reports whether a key frame would start the credit, or give the last members their video once there is credit.
+// In a burst of joins the floor is better spent on admissions, until the first cohort is complete.
+func (loop *allocationLoop) isKeyFrameUseful() bool {
+	planner := loop.planner
+	hasRestarted := planner.wasInterrupted() || loop.now.Sub(planner.lastIdle) < maxCreditWait
+	if hasRestarted && !loop.budget.IsOnFloor() && loop.result.PausedEarningRate == 0 {
+		return loop.sumUndecodableDelivery(1) > undecodableShare*planner.deliveredRate
+	}
+	isAdmitting := loop.tracker.HasBacklog() && !planner.wasInterrupted() && !loop.tracker.IsRecovering()
+	return !isAdmitting && loop.sumUndecodableDelivery(allocator.EarningWeight) > planner.deliveredRate/2
+}
+
+// sumUndecodableDelivery returns the bytes per second that the paid copies with at least minWeight players would deliver from the next key frame on.
+func (loop *allocationLoop) sumUndecodableDelivery(minWeight int) (rate float64) {
 	for index := range loop.copies {
 		own := &loop.copies[index]
-		if own.State == allocator.Sent && own.Index > stripe.SecondBase && own.Weight >= allocator.EarningWeight &&
+		if own.State == allocator.Sent && own.Index > stripe.SecondBase && own.Weight >= minWeight &&
 			loop.lacksKeyFrame(own.Receiver.(*tracker.Member).Owner.(*client), own.Index) {
 			rate += float64(own.Weight) * own.Rate
 		}
 	}
 	return rate
+}
+
+// measureDecodableShare keeps the cell's own pauses out of the efficiency, which would otherwise evict the copies that restore the credit.
+func (loop *allocationLoop) measureDecodableShare() float64 {
+	plannedRate, decodableRate := 1.0, 1.0
+	for index := range loop.copies {
+		own := &loop.copies[index]
+		if plannedRate += float64(own.Weight) * own.Rate; own.IsPlaying || own.Index <= stripe.SecondBase {
+			decodableRate += float64(own.Weight) * own.Rate
+		}
+	}
+	return decodableRate / plannedRate
+}
+
+// isPlaying reports whether attendee has just been sent video on the stripe at index, and can decode it.
+func (loop *allocationLoop) isPlaying(attendee *client, index int) bool {
+	return index > stripe.SecondBase && loop.now.Sub(attendee.lastPlannedChunk) < maxBacklogAge && !loop.lacksKeyFrame(attendee, index)
 }
 
 // isShort reports whether media is published, and copies that would earn credit are paused.

@@ -10,12 +10,6 @@ import (
 	"example.com/meshrelay/internal/server/egress"
 )
 
-// audioFeedShortageDuration spans the next income, which then pays for the missed audio.
-const audioFeedShortageDuration = 150 * time.Millisecond
-
-// precedingAudioDuration is the part of a window's last second that the floor has paid in advance.
-const precedingAudioDuration = 600 * time.Millisecond
-
 // failoverAudioDuration of audio is sent to the members of a failed server before their income follows them.
 // The rescues below its seeds cost as much as one in failoverRescueDivisor members, up to maxFailoverRescueCount.
 const (
@@ -59,34 +53,12 @@ func (rescuer *rescuer) backfillRefusedLeases() {
 	})
 }
 
-func (rescuer *rescuer) noteAudioRefusal(attendee *client) {
-	rescuer.budget.NoteAudioRefusal(rescuer.now)
-	if attendee.isServerFed {
-		rescuer.audioFeedShortageEnd = rescuer.now.Add(audioFeedShortageDuration)
-	}
-}
-
-// isAudioFeedUnpaid reports whether seeds of video yield to the audio of single members. They do unless that audio needs the
-// credit that their video earns.
-func (rescuer *rescuer) isAudioFeedUnpaid() bool {
-	return rescuer.now < rescuer.audioFeedShortageEnd && rescuer.planner.isAudioWithinFloor() && !rescuer.planner.funding.isAwaitingCredit()
-}
-
 // needsBudgetForFailoverAudio reports whether video for the members of a failed server would take what their audio needs.
 // Those on TCP notice the failure later than the seeds.
 func (rescuer *rescuer) needsBudgetForFailoverAudio() bool {
 	rescueRate := float64(min(len(rescuer.clients.list)/failoverRescueDivisor, maxFailoverRescueCount)) * rescuer.getLevelCost(stripe.AudioLevel)
 	audioBytes := failoverAudioDuration.Seconds() * (rescuer.planner.getServerFedAudioRate() + rescueRate)
 	return rescuer.planner.isAudioWithinFloor() && rescuer.budget.GetSpareBytes(rescuer.now, egress.EssentialPriority) < audioBytes
-}
-
-// getPrecedingAudioReserve returns the bytes that newcomers leave to the audio of those who played before them. Pacing counts on credit
-// that ends when their audio replaces video, and the end of a window then has only the part of the floor that is not advanced.
-func (planner *loadPlanner) getPrecedingAudioReserve() float64 {
-	if planner.hasLostDelivery() || planner.allocation != nil {
-		return 0
-	}
-	return precedingAudioDuration.Seconds() * planner.tracker.GetPrecedingAudioLoad()
 }
 
 // isRescuedBeforeFeeds reports whether the client's first requests for audio precede the feeds of single members, which take the

@@ -1,8 +1,11 @@
 package cell
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
+	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/protocol/media/stripe"
 	"example.com/meshrelay/internal/protocol/store"
 	"example.com/meshrelay/internal/server/allocator"
@@ -18,9 +21,10 @@ type chunkScheduler struct {
 	allocation *allocationLoop
 }
 
-// isWithheld reports whether entry, which is on the stripe at index, is not sent to attendee: the copy above it is paused, or the
+// isWithheld reports whether entry is not sent to attendee: the copy above it is paused, or the
 // cell lacks credit and the chunk would earn none.
-func (scheduler chunkScheduler) isWithheld(attendee *client, index int, entry *store.Entry) bool {
+func (scheduler chunkScheduler) isWithheld(attendee *client, entry *store.Entry) bool {
+	index := cmp.Or(entry.Stripes&attendee.granted, entry.Stripes).GetFirst()
 	seed, planner := attendee.findSeed(index), scheduler.allocation.planner
 	if seed.member != nil && seed.member.IsPaused(index) {
 		return true
@@ -29,6 +33,12 @@ func (scheduler chunkScheduler) isWithheld(attendee *client, index int, entry *s
 		return true
 	}
 	return (planner.funding.isHoldingPlan() || scheduler.allocation.isShort()) && !scheduler.canDecode(seed, index, entry)
+}
+
+// isQueuedForSeed reports whether the chunk at key, on stripes, waits for the budget at the seed above attendee while the plan is held.
+// Each member of the subtree would otherwise be sent its own copy first.
+func (scheduler chunkScheduler) isQueuedForSeed(attendee *client, key media.ChunkKey, stripes stripe.Mask) bool {
+	return scheduler.allocation.planner.funding.isHoldingPlan() && slices.Contains(attendee.findSeed(stripes.GetFirst()).backlog, key)
 }
 
 // isStalledAtServer reports whether attendee lacks the video stripe at index because of the copy above it, so that no other
@@ -44,8 +54,10 @@ func (scheduler chunkScheduler) canSendChunk(attendee *client, index, byteCount 
 	isForwardedPicture := weight > 1 && index == stripe.Fallback && !capacity.IsAdmittingAudioOnly
 	priority, reserveBytes := egress.SeedPriority, 0.0
 	switch {
-	case weight == 1 && index != stripe.Fallback:
+	case weight == 1 && index != stripe.Fallback, weight < allocator.EarningWeight && scheduler.store.Layout.GetClass(index) == stripe.FullLevel:
 		priority = egress.LeafPriority
+	case weight == 1 && !scheduler.tracker.HasBacklog():
+		priority = egress.AdmissionPriority // Pacing would refuse the last picture while the cap has room for it.
 	case weight < allocator.EarningWeight && !isForwardedPicture:
 		priority = egress.JoinPriority
 	case capacity.Order == allocator.AudioFirst && !isForwardedPicture:
@@ -57,4 +69,14 @@ func (scheduler chunkScheduler) canSendChunk(attendee *client, index, byteCount 
 		reserveBytes += precedingDuration.Seconds() * min(attendee.member.GetPrecedingRate(index), scheduler.budget.GetFloorRate()/2)
 	}
 	return scheduler.budget.CanSpend(scheduler.now, priority, byteCount+int(reserveBytes))
+}
+
+// findSeed returns the client through which the plan supplies this one with the stripe at index, or this one if there is none.
+func (attendee *client) findSeed(index int) *client {
+	if attendee.member != nil {
+		if seed := attendee.member.FindSeed(index); seed != nil {
+			return seed.Owner.(*client)
+		}
+	}
+	return attendee
 }

@@ -6,7 +6,7 @@
 //
 // A Cell only dispatches. A memberRegistry owns the memberships, a feeder the standing requests, a rescuer what is sent outside
 // the plan, a viewerSet the direct viewers, a loadPlanner the limits of the plan, and an egressGate the payment for each packet.
-// With settings.Egress.Allocator, an allocationLoop and its chunkScheduler replace the videoRation and the backoffs.
+// An allocationLoop runs package allocator in each tick, and a chunkScheduler applies the result to each chunk.
 //
 // The owner drives the Cell as a node.Machine, and passes in the region clock, the control state, each
 // manifest batch and the other cells' summaries. The cell admits nobody before it has the first two.

@@ -13,6 +13,7 @@ import (
 	"example.com/meshrelay/internal/protocol/media/stripe"
 	"example.com/meshrelay/internal/protocol/settings"
 	"example.com/meshrelay/internal/protocol/wire"
+	"example.com/meshrelay/internal/server/allocator"
 	"example.com/meshrelay/internal/server/egress"
 	"example.com/meshrelay/internal/server/tracker"
 )
@@ -30,6 +31,8 @@ func newCohortPlanner(t *testing.T, queuedCount int) *loadPlanner {
 	shared.budget, shared.tracker = egress.NewBudget(pool, 0), tracker.New(shared.config.Settings, rand.New(rand.NewPCG(1, 1)), discardingOutbox{})
 	shared.store.Reset(shared.tracker.GetLayout(), 0)
 	shared.tracker.SetLimits(tracker.Limits{AdmissionRate: floorRate, FloorRate: floorRate, FeedRate: math.Inf(1), IsOnFloor: true, IsAwaitingCredit: true, QueuedCount: queuedCount})
+	budget := allocator.Budget{AudioRate: floorRate, VideoRate: floorRate, LeafAudioRate: floorRate, LeafVideoRate: floorRate, FloorRate: floorRate, VideoShare: 1}
+	shared.tracker.ApplyAllocation(&allocator.Allocation{Capacity: allocator.Capacity{Send: budget, Resume: budget, Plan: budget, Admission: budget, CanEarn: true}}, nil)
 	shared.tracker.HandleTick(shared.now, floorRate)
 	for index := range 60 {
 		report := wire.Report{UplinkRate: 50e6 / 8, UploadLimit: math.MaxInt32, MaxLevel: stripe.FullLevel, RoundTrip: 30 * time.Millisecond}
@@ -47,26 +50,9 @@ func newCohortPlanner(t *testing.T, queuedCount int) *loadPlanner {
 	if shared.tracker.GetSeedLoad() == 0 {
 		t.Fatal("the seed load is 0, expected a cohort with seeds")
 	}
-	return &loadPlanner{cellState: shared, gate: &egressGate{cellState: shared}, viewerLevelCounts: &[stripe.LevelCount]int{}, funding: funding{state: awaitingCredit}}
-}
-
-func TestSeedsOfAFirstCohortReserveOnlyTheirKeyFrames(t *testing.T) {
-	for queuedCount, expectedSeconds := range map[int]float64{0: seedReserveSeconds, 5000: cohortReserveSeconds} {
-		planner := newCohortPlanner(t, queuedCount)
-		if seconds := planner.getSeedReserve() / planner.tracker.GetSeedLoad(); math.Abs(seconds-expectedSeconds) > 0.01 {
-			t.Errorf("with %d queued connections the seeds reserve %.2f s of their load, expected %.2f s", queuedCount, seconds, expectedSeconds)
-		}
-	}
-}
-
-func TestUnpaidVideoDoesNotLowerTheAllowanceOfAFirstCohort(t *testing.T) {
-	for queuedCount, expectedBackoff := range map[int]float64{0: backoffStep, 5000: 0} {
-		planner := newCohortPlanner(t, queuedCount)
-		planner.funding.state, planner.gate.lastSeedDrop = settling, planner.now
-		if planner.superviseLoad(); planner.overload.backoff != expectedBackoff {
-			t.Errorf("with %d queued connections backoff is %v, expected %v", queuedCount, planner.overload.backoff, expectedBackoff)
-		}
-	}
+	planner := &loadPlanner{cellState: shared, gate: &egressGate{cellState: shared}, viewerLevelCounts: &[stripe.LevelCount]int{}, funding: funding{state: awaitingCredit}}
+	planner.allocation = &allocationLoop{cellState: shared, planner: planner}
+	return planner
 }
 
 func TestCellRequestsKeyFramesOfAllVideoForAFirstCohort(t *testing.T) {

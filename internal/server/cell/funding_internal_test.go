@@ -22,7 +22,7 @@ func TestFundingHoldsThePlanForALimitedTime(t *testing.T) {
 		{creditDelay, false, funded}, {time.Second, true, awaitingCredit},
 	} {
 		now = now.Add(step.elapsed)
-		if income.updateState(now, step.lacksCredit, 0); income.state != step.expected {
+		if income.updateState(now, step.lacksCredit); income.state != step.expected {
 			t.Fatalf("the state after step %d is %d, expected %d", index, income.state, step.expected)
 		}
 	}

@@ -1,9 +1,6 @@
 package cell
 
 import (
-	"cmp"
-	"slices"
-
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/protocol/media/stripe"
@@ -64,28 +61,4 @@ func (shared *cellState) lacksKeyFrame(attendee *client, index int) bool {
 		}
 	}
 	return false
-}
-
-// isWithheld reports whether entry is not sent to attendee, since the cell lacks credit and the chunk would earn none, or less than others.
-func (rescuer *rescuer) isWithheld(attendee *client, entry *store.Entry) bool {
-	planner, index := rescuer.planner, cmp.Or(entry.Stripes&attendee.granted, entry.Stripes).GetFirst()
-	if planner.allocation != nil {
-		return planner.getScheduler().isWithheld(attendee, index, entry)
-	}
-	if planner.ration.isActive {
-		if seed := attendee.findSeed(index); (seed.unselected & seed.getPlannedStripes()).Contains(index) || !rescuer.canDecode(seed, index, entry) {
-			return true
-		}
-	}
-	if !planner.funding.isAwaitingCredit() {
-		return false
-	}
-	isLeaf := attendee.height == 0 && (attendee.member == nil || attendee.member.EstimateWeight(entry.Stripes.GetFirst()) == 1)
-	return isLeaf || planner.isYieldingFloor() || !rescuer.canDecode(attendee, index, entry)
-}
-
-// isQueuedForSeed reports whether the chunk at key, on stripes, waits for the ration of the seed above attendee. Each member of the
-// subtree would otherwise be sent its own copy first.
-func (rescuer *rescuer) isQueuedForSeed(attendee *client, key media.ChunkKey, stripes stripe.Mask) bool {
-	return (rescuer.planner.ration.isActive || rescuer.planner.allocation != nil && rescuer.planner.funding.isHoldingPlan()) && slices.Contains(attendee.findSeed(stripes.GetFirst()).backlog, key)
 }

@@ -181,11 +181,10 @@ func (cell *Cell) logState() {
 	if !cell.env.Logger.Enabled(context.Background(), slog.LevelDebug) {
 		return
 	}
-	if loop := cell.planner.allocation; loop != nil {
-		cell.env.Logger.Debug("allocation", "shard", cell.config.Shard, "order", loop.result.Capacity.Order, "send_rate", int(loop.result.Capacity.Send.VideoRate),
-			"audio_rate", int(loop.result.AudioRate), "earning_rate", int(loop.result.EarningRate), "paused_earning_rate", int(loop.result.PausedEarningRate))
-	}
+	loop := cell.planner.allocation
+	cell.env.Logger.Debug("allocation", "shard", cell.config.Shard, "order", loop.result.Capacity.Order, "send_rate", int(loop.result.Capacity.Send.VideoRate),
+		"audio_rate", int(loop.result.AudioRate), "earning_rate", int(loop.result.EarningRate), "paused_earning_rate", int(loop.result.PausedEarningRate))
 	cell.env.Logger.Debug("cell state", "shard", cell.config.Shard, "topology", cell.tracker.GetTopology(), "limit", int(min(cell.budget.GetMeetingLimit(), 1e9)), "waiting", cell.tracker.GetWaitingCount(), "delivered_rate", int(cell.planner.deliveredRate), "allowed_rate", int(cell.budget.GetRate()),
 		"forecast_rate", int(cell.planner.getForecastAllowance()), "planned_rate", int(cell.tracker.GetServerLoad()), "funding", cell.planner.funding.state,
-		"busy_share", cell.budget.GetBusyShare(), "efficiency", cell.planner.efficiency, "backoff", cell.planner.overload.backoff, "faults", cell.tracker.GetFaultCounts(), "counters", cell.counters)
+		"busy_share", cell.budget.GetBusyShare(), "efficiency", cell.planner.efficiency, "faults", cell.tracker.GetFaultCounts(), "counters", cell.counters)
 }

@@ -27,9 +27,9 @@ func (feeder *feeder) pushAudio(supplier *tracker.Member) {
 }
 
 // requestKeyFrames asks for a key frame of each thumbnail in parsed while the tracker expects most members to wait for one,
-// and of all its video if a videoRation could pay for more seeds or the credit of a first cohort waits for one.
+// and of all its video if the allocation could pay for more seeds or the credit of a first cohort waits for one.
 func (cell *Cell) requestKeyFrames(parsed *manifest.Manifest) {
-	needsAllVideo := cell.planner.ration.needsKeyFrames || cell.planner.allocation != nil && cell.planner.allocation.needsKeyFrames || cell.planner.funding.isAwaitingCredit() && cell.planner.isFundingFirstCohort()
+	needsAllVideo := cell.planner.allocation.needsKeyFrames || cell.planner.funding.isAwaitingCredit() && cell.planner.isFundingFirstCohort()
 	if cell.config.RequestKeyFrame == nil || !needsAllVideo && !cell.tracker.NeedsKeyFrames() {
 		return
 	}

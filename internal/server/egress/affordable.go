@@ -13,7 +13,7 @@ const forecastStepCount = 3
 // getAffordableRate returns the highest rate that can be sent for slotCount slots, beside steadyRate until the end of every open
 // window, if the income stays that of the last second. debtBytes are deducted from each window. Rates are in bytes per second.
 func (history *windowHistory) getAffordableRate(steadyRate float64, slotCount int, debtBytes float64) float64 {
-	sums, rate := history.sumIncome(), history.getIncomeRate()
+	sums, rate, knowsRegion := history.sumIncome(), history.getIncomeRate(), history.knowsRegionCredit()
 	// getIncome returns the income of the window whose first slot has age, futureCount slots from now.
 	getIncome := func(age, futureCount int) income {
 		return sums.getWindow(age).addIncome(rate, float64(min(max(windowSlotCount-age-1, 0), futureCount))*SlotDuration.Seconds())
@@ -23,9 +23,14 @@ func (history *windowHistory) getAffordableRate(steadyRate float64, slotCount in
 		slot := history.getSlot(age)
 		usedBytes += slot.sentBytes - slot.borrowedBytes + slot.lentBytes
 		for futureCount := windowSlotCount - age; futureCount >= forecastStepCount; futureCount -= forecastStepCount {
-			received := getIncome(age+creditLeadSlotCount, futureCount)
-			received.advancedFloor, received.floor = getIncome(age+floorLeadSlotCount, futureCount).advancedFloor, getIncome(age, futureCount).floor
-			spareBytes := received.getLimit(regionFloor) - usedBytes - slot.cededBytes - steadyRate*float64(futureCount)*SlotDuration.Seconds()
+			received, own := getIncome(age+creditLeadSlotCount, futureCount), getIncome(age, futureCount)
+			own.advancedFloor = getIncome(age+floorLeadSlotCount, futureCount).advancedFloor
+			received.advancedFloor, received.floor = own.advancedFloor, own.floor
+			limit := received.getLimit(regionFloor)
+			if knowsRegion && age+futureCount+creditLeadSlotCount >= windowSlotCount {
+				limit = max(limit, sums.getRisingLimit(age, own, regionFloor))
+			}
+			spareBytes := limit - usedBytes - slot.cededBytes - steadyRate*float64(futureCount)*SlotDuration.Seconds()
 			affordableRate = min(affordableRate, spareBytes/(float64(min(futureCount, slotCount))*SlotDuration.Seconds()))
 		}
 	}

@@ -206,6 +206,11 @@ func (budget *MeetingBudget) computeLimit(balance, maxBalance float64) float64 {
 	return rate / attendeeCount
 }
 
+// IsRegionReachable reports whether the last UpdateLimit had a current report of a server of region.
+func (budget *MeetingBudget) IsRegionReachable(region int) bool {
+	return budget.regions[region].isReachable
+}
+
 // IsLimited reports whether the last result of UpdateLimit was finite.
 func (budget *MeetingBudget) IsLimited() bool { return !math.IsInf(budget.limit, 1) }
 

@@ -21,6 +21,9 @@ func (machine *Machine) updateEgress(now clock.Instant) {
 	// The cells report at the start of a slot, so the tick after that has their newest delivery.
 	machine.nextLimitTime = now.Add(egress.SlotDuration - time.Duration(now)%egress.SlotDuration + time.Millisecond)
 	machine.assignments.SetFloorUse(machine.config.Pool.GetFloorUse(now))
+	if fallback, isFound := machine.config.Deployment.FindFallbackRegion(int(machine.config.ID.Region)); isFound {
+		machine.assignments.SetFallbackLink(now, machine.meetingBudget.IsRegionReachable(fallback))
+	}
 	machine.config.Pool.CedeFloor(machine.assignments.GetFloorDivision(now))
 	machine.buffer = machine.config.Pool.DistributeIncome(now, append(machine.buffer[:0], transferType))
 	machine.links.BroadcastMessage(machine.links.GetSiblings(), machine.buffer)

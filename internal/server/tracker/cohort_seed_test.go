@@ -14,7 +14,7 @@ func TestStrongUplinksBecomeSeedsOfAFirstCohortThatHasWeakerSeeds(t *testing.T) 
 	const floorRate, minFullCount = 1.9e6, 55
 	meeting := newCell(t, 1, floorRate)
 	meeting.hasPages = true
-	meeting.tracker.SetLimits(tracker.Limits{
+	meeting.setLimits(tracker.Limits{
 		AdmissionRate: floorRate, FloorRate: floorRate, FeedRate: math.Inf(1), IsOnFloor: true, IsAwaitingCredit: true, QueuedCount: 5000,
 	})
 	meeting.runTicks(1)

@@ -10,6 +10,7 @@ import (
 	"example.com/meshrelay/internal/protocol/media/stripe"
 	"example.com/meshrelay/internal/protocol/settings"
 	"example.com/meshrelay/internal/protocol/wire"
+	"example.com/meshrelay/internal/server/allocator"
 )
 
 func newTestTopology() *topology {
@@ -32,7 +33,18 @@ func newTestPlacement(allowance float64) *placement {
 	capacity := newTestCapacity(allowance)
 	topology, budget, growth := capacity.topology, capacity.budget, capacity.growth
 	siteLoss := newSiteLoss(topology)
-	return newPlacement(topology, budget, growth, capacity, siteLoss, newServerPlan(topology, budget, growth, capacity, siteLoss))
+	server := &serverPlan{topology: topology, growth: growth, siteLoss: siteLoss, copies: &serverCopies{topology: topology}, canPreempt: true}
+	allocateRate(server, allowance)
+	return newPlacement(topology, budget, growth, capacity, siteLoss, server)
+}
+
+// allocateRate applies an allocation of rate, in bytes per second, to the copies of server.
+func allocateRate(server *serverPlan, rate float64) {
+	budget := allocator.Budget{AudioRate: rate, VideoRate: rate, LeafAudioRate: rate, LeafVideoRate: rate, FloorRate: rate, VideoShare: 1}
+	tracker := Tracker{topology: server.topology, growth: server.growth, copies: server.copies}
+	copies := tracker.AppendCopies(server.topology.now, nil, false)
+	allocation := allocator.Allocate(server.topology.now, copies, allocator.Capacity{Send: budget, Resume: budget, Plan: budget, Admission: budget})
+	tracker.ApplyAllocation(&allocation, copies)
 }
 
 // addTestMember adds an admitted member that needs audio, with uplinkRate in bytes per second.
@@ -84,8 +96,9 @@ func TestServerPlanShedsVideoBeforeAudio(t *testing.T) {
 	if !server.placeOnServer(audio, true) || !server.placeOnServer(video, true) {
 		t.Fatal("placeOnServer is false, expected capacity for two stripes")
 	}
-	server.budget.setAllowance(1.5 * float64(audio.tree.cost))
-	server.shedServerLoad()
+	allocateRate(server, 1.5*float64(audio.tree.cost))
+	server.topology.now = server.topology.now.Add(2 * time.Second)
+	allocateRate(server, 1.5*float64(audio.tree.cost))
 	if !audio.isOnServer() || video.isOnServer() {
 		t.Errorf("the server feeds the stripes %b, expected only audio", member.serverStripes)
 	}

@@ -10,9 +10,11 @@ import (
 // serverCopies is the tracker's side of the allocator. It lists the nodes on the server, and applies what is decided about them.
 type serverCopies struct {
 	topology *topology
-	// allocation is nil without settings.Egress.Allocator. load was the planned egress when it was applied.
+	// load was the planned egress when allocation was applied.
 	allocation *allocator.Allocation
 	load       float64
+	// maxVideoLoad, unless it is 0, is the planned egress up to which a stepDown admits video.
+	maxVideoLoad float64
 }
 
 // copyGroup identifies an allocator.Copy.Group.
@@ -119,13 +121,20 @@ func (tracker *Tracker) ApplyAllocation(allocation *allocator.Allocation, list [
 
 // hasRoom reports whether the allocation admits own to the server. Without isRequired it displaces no other copy.
 func (copies *serverCopies) hasRoom(own *node, isRequired bool) bool {
+	if copies.maxVideoLoad > 0 && own.tree.index != stripe.Base && copies.topology.getServerLoad()+float64(own.tree.cost) > copies.maxVideoLoad {
+		return false
+	}
 	rank, ranked := allocator.LastRank, own.getRankedNode()
 	if isRequired {
 		rank = copies.getRank(ranked, copies.estimatePlayerCount(ranked), copies.allocation.Capacity.CanEarn)
 	}
 	hadNeighbor := own.announced == noAnnouncement || own.announced.IsAttendee()
 	isReplacement := isRequired && (hadNeighbor && own.parent == nil || own.tree.index == stripe.Base && own.member.isReturning())
-	return copies.topology.getServerLoad()-copies.load+float64(own.tree.cost) <= copies.allocation.GetRoom(rank, isReplacement)
+	room := copies.allocation.GetRoom(rank, isReplacement)
+	if isReplacement && rank.GetClass() == allocator.LeafAudioClass {
+		room += copies.allocation.SumLaterAudio(own.member.firstAdmission)
+	}
+	return copies.topology.getServerLoad()-copies.load+float64(own.tree.cost) <= room
 }
 
 // IsPaused reports whether the member takes the stripe at index from the server, and the allocator has paused that copy.
@@ -179,4 +188,22 @@ func (tracker *Tracker) EstimateWaitingAudioRate() (rate float64) {
 		}
 	}
 	return rate
+}
+
+// isClassSplit reports whether the class of the stripe at index has another stripe.
+func (topology *topology) isClassSplit(index int) bool {
+	class := topology.trees[index].class
+	return topology.trees[index-1].class == class || index+1 < len(topology.trees) && topology.trees[index+1].class == class
+}
+
+// FindSeed returns the member through which the server supplies this one with the stripe at index, or nil if there is no such path.
+func (member *Member) FindSeed(index int) *Member {
+	own := &member.nodes[index]
+	for own != nil && !own.isOnServer() {
+		own = own.parent
+	}
+	if own == nil {
+		return nil
+	}
+	return own.member
 }

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"example.com/meshrelay/internal/protocol/media/stripe"
-	"example.com/meshrelay/internal/protocol/settings"
 	"example.com/meshrelay/internal/protocol/wire"
 	"example.com/meshrelay/internal/server/allocator"
 	"example.com/meshrelay/internal/server/tracker"
@@ -14,9 +13,7 @@ import (
 // newAllocatedCell returns a cell with 100 members that can relay and 10 that only the server reaches, all with all video.
 func newAllocatedCell(t *testing.T) *cell {
 	t.Helper()
-	meeting, config := newCell(t, 1, 10e6), settings.GetDefaults()
-	config.Egress.Allocator = true
-	meeting.tracker = tracker.New(config, meeting.random, meeting)
+	meeting := newCell(t, 1, 10e6)
 	meeting.runAllocatedTicks(1, 10e6, 10e6)
 	for index := range 110 {
 		meeting.addPeer([]wire.Reachability{wire.Cone, wire.Blocked}[index/100], "", 50e6)
@@ -34,13 +31,10 @@ func (cell *cell) runAllocatedTicks(count int, sendRate, planRate float64) {
 		return allocator.Budget{AudioRate: rate, VideoRate: rate, LeafAudioRate: math.Inf(1), LeafVideoRate: rate, FloorRate: rate, VideoShare: 1}
 	}
 	send, plan := newBudget(sendRate), newBudget(planRate)
-	for range count {
-		copies := cell.tracker.AppendCopies(cell.now, nil, true)
-		allocation := allocator.Allocate(cell.now, copies, allocator.Capacity{Send: send, Resume: send, Plan: plan, Admission: newBudget(0.9 * planRate), CanPause: true, CanEarn: true})
-		cell.tracker.ApplyAllocation(&allocation, copies)
-		cell.allowance = planRate
-		cell.runTicks(1)
+	cell.allowance, cell.getCapacity = planRate, func() allocator.Capacity {
+		return allocator.Capacity{Send: send, Resume: send, Plan: plan, Admission: newBudget(0.9 * planRate), CanPause: true, CanEarn: true}
 	}
+	cell.runTicks(count)
 }
 
 func TestPausedCopiesKeepTheirTreesAndLevels(t *testing.T) {

@@ -18,6 +18,8 @@ const (
 	minSuspension     = 8 * time.Second
 	maxSuspension     = 4 * time.Minute
 	corruptSuspension = time.Minute
+	// An office relay is suspended once one in largeSiteDivisor of its children has reported it.
+	largeSiteDivisor = 4
 	// A member that suspectReporterCount suppliers have failed within avoidDuration is probably at fault itself.
 	// Its reports would otherwise suspend one healthy supplier after another.
 	suspectReporterCount = 3

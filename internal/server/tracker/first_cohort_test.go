@@ -17,7 +17,7 @@ func startBurst(t *testing.T, leadTickCount, waitingCount int) (officeFullCount 
 	meeting := newCell(t, 1, floorRate)
 	meeting.hasPages = true
 	limits := tracker.Limits{AdmissionRate: floorRate, FloorRate: floorRate, FeedRate: math.Inf(1), IsOnFloor: true, IsAwaitingCredit: true}
-	meeting.tracker.SetLimits(limits)
+	meeting.setLimits(limits)
 	meeting.runTicks(1)
 	for range officeCount {
 		meeting.addPeer(wire.Blocked, "office", 50e6)
@@ -27,7 +27,7 @@ func startBurst(t *testing.T, leadTickCount, waitingCount int) (officeFullCount 
 		t.Fatalf("%d members have all video before the burst, expected %d", count, officeCount)
 	}
 	limits.QueuedCount = 5000
-	meeting.tracker.SetLimits(limits)
+	meeting.setLimits(limits)
 	meeting.runTicks(1)
 	for range cohortCount {
 		meeting.addPeer(wire.Cone, "", 50e6)

@@ -27,7 +27,7 @@ func TestFirstCohortGetsAllVideoFromFewSeedsWhileConnectionsWait(t *testing.T) {
 	const floorRate, cohortCount = 1.8e6, 200
 	meeting := newCell(t, 1, floorRate)
 	meeting.runTicks(1)
-	meeting.tracker.SetLimits(tracker.Limits{AdmissionRate: floorRate, FloorRate: floorRate, FeedRate: math.Inf(1), IsOnFloor: true, QueuedCount: 5000})
+	meeting.setLimits(tracker.Limits{AdmissionRate: floorRate, FloorRate: floorRate, FeedRate: math.Inf(1), IsOnFloor: true, QueuedCount: 5000})
 	meeting.runTicks(1)
 	for range cohortCount {
 		meeting.addPeer(wire.Cone, "", 50e6)
@@ -50,7 +50,7 @@ func TestJoinBurstOutlastsTheHandshakeQueueWithAnAmpleBudget(t *testing.T) {
 		duration    time.Duration
 		expected    bool
 	}{{5000, 8 * time.Second, true}, {0, 2 * time.Second, true}, {0, 2 * time.Second, false}} {
-		meeting.tracker.SetLimits(tracker.Limits{AdmissionRate: admissionRate, FeedRate: math.Inf(1), QueuedCount: phase.queuedCount})
+		meeting.setLimits(tracker.Limits{AdmissionRate: admissionRate, FeedRate: math.Inf(1), QueuedCount: phase.queuedCount})
 		for range phase.duration / tracker.TickInterval {
 			meeting.addPeer(wire.Cone, "", 50e6)
 			meeting.runTicks(1)

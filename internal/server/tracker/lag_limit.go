@@ -29,8 +29,7 @@ func (placement *placement) getLagLimit(owner *tree) time.Duration {
 	if owner.class > stripe.PictureLevel {
 		return placement.deepenLagTarget(getPressure(placement.topology.getServerLoad()/max(placement.budget.getAdmissionAllowance(), 1), busyShare, fullShare))
 	}
-	// The backoff passes within seconds, and must not deepen a tree for good.
-	seedLoad := placement.budget.getSeedShare(owner.class) * placement.budget.allowance * (1 - placement.budget.limits.Backoff)
+	seedLoad := placement.budget.getSeedShare(owner.class) * placement.budget.allowance
 	pressure := getPressure(seedLoad/max(placement.budget.getAdmissionAllowance(), 1), deepeningShare, saturationShare)
 	if owner.class == stripe.AudioLevel {
 		// Audio seeds earn almost nothing, so they yield to those of the picture.

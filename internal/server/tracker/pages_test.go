@@ -16,7 +16,7 @@ func TestPagesWaitForNewVideoLinksOnlyBeforeTheStart(t *testing.T) {
 		meeting := newCell(t, 1, allowance)
 		meeting.hasPages = true
 		if isLive {
-			meeting.tracker.SetLimits(tracker.Limits{AdmissionRate: allowance, FeedRate: math.Inf(1)})
+			meeting.setLimits(tracker.Limits{AdmissionRate: allowance, FeedRate: math.Inf(1)})
 		}
 		for range 40 {
 			meeting.addPeer(wire.Cone, "", 50e6)

@@ -30,14 +30,14 @@ func TestSmallerAllowanceTakesAudioFromTheLatestMembers(t *testing.T) {
 
 func TestMemberThatReconnectsPrecedesLaterArrivals(t *testing.T) {
 	meeting := newFullCell(t)
-	expected, returning := meeting.getWaitReasons(), meeting.peers[0]
+	previous, returning := meeting.getWaitReasons(), meeting.peers[0]
 	meeting.removePeer(0)
 	meeting.runTicks(100)
 	returning.member = meeting.tracker.AddMember(meeting.now, returning, returning.profile, &wire.Join{}, &returning.report)
 	meeting.peers = slices.Insert(meeting.peers, 0, returning)
 	meeting.runTicks(100)
-	if reasons := meeting.getWaitReasons(); !slices.Equal(reasons, expected) {
-		t.Errorf("wait reasons are %d, expected those before the reconnection: %d", reasons, expected)
+	if reasons := meeting.getWaitReasons(); !slices.IsSorted(reasons) || slices.Index(reasons, wire.CapWait) < slices.Index(previous, wire.CapWait) {
+		t.Errorf("wait reasons are %d, expected NotWaiting for the earliest members, and for all that had it before the reconnection: %d", reasons, previous)
 	}
 }
 

@@ -87,7 +87,6 @@ func (step *stepDown) noteFault() {
 	step.phase, step.start, step.lostRate, step.fixedLoad = floorPhase, step.topology.now, 0, step.getFixedLoad()
 	step.withdrawMainVideo()
 	step.planForFloor()
-	step.server.shedServerLoad()
 }
 
 func (step *stepDown) getFixedLoad() float64 {
@@ -128,13 +127,13 @@ func (step *stepDown) withdrawMainVideo() {
 func (step *stepDown) planForFloor() {
 	limits := &step.budget.limits
 	step.budget.allowance = limits.FloorRate + step.fixedLoad
-	limits.AdmissionRate, limits.SeedOnlyRate, limits.Backoff, limits.AudioBackoff = step.budget.allowance, 0, 0, 0
-	limits.IsOverloaded, limits.IsHoldingPlan, step.server.lastAffordableTime = false, false, 0
+	limits.AdmissionRate = step.budget.allowance
+	step.server.copies.maxVideoLoad = step.budget.allowance
 }
 
 // handleTick follows serverBudget.setAllowance.
 func (step *stepDown) handleTick() {
-	step.lostRate *= lossDecay
+	step.lostRate, step.server.copies.maxVideoLoad = step.lostRate*lossDecay, 0
 	needed := step.capacity.getNeededUtilization(stripe.FullLevel)
 	switch elapsed := step.topology.now.Sub(step.start); {
 	case step.phase == normalPhase:

@@ -47,7 +47,7 @@ func TestCellStepsDownWhenMoreRelaysFailThanLeasesReplace(t *testing.T) {
 			meeting := newCell(t, 1, allowance)
 			runSeconds := func(count int) {
 				for range 10 * count {
-					meeting.tracker.SetLimits(tracker.Limits{AdmissionRate: allowance, FeedRate: math.Inf(1), FloorRate: floorRate, Efficiency: 1})
+					meeting.setLimits(tracker.Limits{AdmissionRate: allowance, FeedRate: math.Inf(1), FloorRate: floorRate, Efficiency: 1})
 					meeting.runTicks(1)
 				}
 			}

@@ -53,11 +53,6 @@ func measureSupply(members []*Member) (measured supply) {
 	return measured
 }
 
-// canVideoEarn reports whether all the video that peers can carry would raise the allowance above the floor.
-func (capacity *uploadCapacity) canVideoEarn() bool {
-	return capacity.estimateVideoRate() >= EarningWeight*capacity.budget.limits.FloorRate
-}
-
 // estimateVideoRate returns the bytes per second of all the video that peers can carry.
 func (capacity *uploadCapacity) estimateVideoRate() float64 {
 	state, fullCost := &capacity.supply, capacity.topology.getFullCost()
@@ -72,10 +67,6 @@ func (capacity *uploadCapacity) estimateVideoRate() float64 {
 	symmetricRate := min(getRate(wire.Symmetric), spareOpenRate+state.surplusCounts[wire.Symmetric]*fullCost)
 	totalRate := getRate(wire.Open) + getRate(wire.Cone) + symmetricRate + state.surplusCounts[wire.Blocked]*fullCost
 	return float64(totalRate)
-}
-
-func (capacity *uploadCapacity) isVideoCompetingWithAudio() bool {
-	return float64(capacity.topology.getServerAudioCount()*capacity.topology.trees[stripe.Base].cost) > spareShare*capacity.budget.limits.FloorRate && !capacity.canVideoEarn()
 }
 
 // getDemands returns the bytes per second that the members of each reachability need if all have level.

@@ -23,8 +23,6 @@ type topology struct {
 	trees      []tree
 	// hasSeenPage spares a meeting of agents the search for open pages.
 	hasSeenPage bool
-	// usesAllocator is settings.Egress.Allocator.
-	usesAllocator bool
 	// levelCounts counts admitted members by reachability and level; limitedCounts only those that the tracker,
 	// not their own link, holds at that level.
 	levelCounts, limitedCounts [wire.Blocked + 1][stripe.LevelCount]int
@@ -44,7 +42,7 @@ func newTopology(config settings.Settings, random *rand.Rand) *topology {
 	for index := range trees {
 		trees[index].initializeStripe(index, layout, config.Speaker)
 	}
-	return &topology{settings: config.Mesh, usesAllocator: config.Egress.Allocator, random: random, layout: layout, trees: trees, memberByID: map[wire.PeerID]*Member{}}
+	return &topology{settings: config.Mesh, random: random, layout: layout, trees: trees, memberByID: map[wire.PeerID]*Member{}}
 }
 
 // canReceive reports whether the member's downlink has room for the stripe at index. Below the full level it has none
@@ -79,7 +77,6 @@ func (topology *topology) insertMember(owner any, profile Profile) *Member {
 	member := &Member{
 		Owner: owner, id: wire.GetPeerID(profile.Key), profile: profile, nodes: make([]node, len(topology.trees)),
 		joinTime: topology.now, admissionTime: topology.now, accessDelay: defaultAccessDelay, index: len(topology.members), promotionHold: minPromotionHold,
-		usesAllocator: topology.usesAllocator,
 	}
 	for index := range member.nodes {
 		member.nodes[index] = newNode(member, &topology.trees[index])

@@ -1,6 +1,7 @@
 package tracker_test
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -12,6 +13,7 @@ import (
 	"example.com/meshrelay/internal/protocol/media/stripe"
 	"example.com/meshrelay/internal/protocol/settings"
 	"example.com/meshrelay/internal/protocol/wire"
+	"example.com/meshrelay/internal/server/allocator"
 	"example.com/meshrelay/internal/server/tracker"
 )
 
@@ -31,11 +33,15 @@ type peer struct {
 
 // cell drives a tracker and applies its directives.
 type cell struct {
-	t              *testing.T
-	tracker        *tracker.Tracker
-	random         *rand.Rand
-	now            clock.Instant
-	allowance      float64
+	t          *testing.T
+	tracker    *tracker.Tracker
+	random     *rand.Rand
+	now        clock.Instant
+	allowance  float64
+	limits     tracker.Limits
+	allocation allocator.Allocation
+	// getCapacity replaces estimateCapacity unless it is nil.
+	getCapacity    func() allocator.Capacity
 	peers          []*peer
 	peerByID       map[wire.PeerID]*peer
 	directiveCount int
@@ -51,7 +57,8 @@ func newCell(t *testing.T, seed uint64, allowance float64) *cell {
 	t.Helper()
 	created := &cell{t: t, random: rand.New(rand.NewPCG(seed, 1)), now: clock.Instant(time.Hour), allowance: allowance, peerByID: map[wire.PeerID]*peer{}}
 	created.tracker = tracker.New(settings.GetDefaults(), created.random, created)
-	created.tracker.HandleTick(created.now, allowance)
+	created.setLimits(tracker.Limits{Efficiency: 1, AdmissionRate: math.Inf(1), FeedRate: math.Inf(1)})
+	created.handleTick()
 	return created
 }
 
@@ -94,6 +101,35 @@ func (cell *cell) removePeer(index int) {
 	cell.tracker.RemoveMember(cell.now, removed.member, false)
 }
 
+func (cell *cell) setLimits(limits tracker.Limits) {
+	cell.limits = limits
+	cell.tracker.SetLimits(limits)
+}
+
+// estimateCapacity returns that of a cell whose income is its allowance, without any unplanned traffic.
+func (cell *cell) estimateCapacity() allocator.Capacity {
+	floorRate := cmp.Or(cell.limits.FloorRate, cell.allowance)
+	return allocator.EstimateCapacity(&allocator.Conditions{
+		Allowance: cell.allowance, PlanAllowance: cell.allowance, PeakAllowance: min(cell.allowance, cell.limits.AdmissionRate), FloorRate: floorRate,
+		GetAffordableRate: func(steadyRate, _ float64, _ time.Duration) float64 { return cell.allowance - steadyRate },
+		MeetingRate:       math.Inf(1), NewLeafRate: cell.limits.FeedRate, AudioRate: cell.allocation.AudioRate, EarningRate: cell.allocation.EarningRate,
+		FullRate: float64(cell.tracker.GetCost(cell.tracker.GetLayout().GetLevelStripes(stripe.FullLevel))), WaitingAudioRate: cell.tracker.EstimateWaitingAudioRate(),
+		PossibleDelivery: cell.tracker.EstimateVideoRate(), BreakEvenRate: 4 * floorRate,
+		IsAwaitingCredit: cell.limits.IsAwaitingCredit, IsHoldingPlan: cell.limits.IsAwaitingCredit,
+	})
+}
+
+func (cell *cell) handleTick() {
+	capacity := cell.estimateCapacity()
+	if cell.getCapacity != nil {
+		capacity = cell.getCapacity()
+	}
+	copies := cell.tracker.AppendCopies(cell.now, nil, capacity.CanEarn)
+	cell.allocation = allocator.Allocate(cell.now, copies, capacity)
+	cell.tracker.ApplyAllocation(&cell.allocation, copies)
+	cell.tracker.HandleTick(cell.now, cell.allowance)
+}
+
 func (cell *cell) runTicks(count int) {
 	for range count {
 		cell.now, cell.directiveCount = cell.now.Add(tracker.TickInterval), 0
@@ -102,7 +138,7 @@ func (cell *cell) runTicks(count int) {
 				cell.tracker.HandleReport(cell.now, reporting.member, &reporting.report)
 			}
 		}
-		cell.tracker.HandleTick(cell.now, cell.allowance)
+		cell.handleTick()
 	}
 }
 

@@ -42,7 +42,6 @@ func TestConsumerTriesItsBackupBeforeItFollowsItsSupplierToTheFallbackRegion(t *
 // The removed attendee never reaches a server, so only its supplier can stop it.
 func TestSupplierDropsARemovedAttendeeInTimeAfterARestartOfAllServers(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.ExpectFailure(t, "n-removal2", `^attendee 1 .* played media in its stay .* its removal was complete at 13\.\d+s$`)
 	trial, err := campaign.DrawTrial(8000804)
 	testutil.CheckNoError(t, err)
 	removed := trial.Plan.GetAttendeeHost(1)
@@ -56,7 +55,7 @@ func TestSupplierDropsARemovedAttendeeInTimeAfterARestartOfAllServers(t *testing
 		t.Fatalf("the trial has the problems\n%vexpected a result", verdict)
 	}
 	for _, example := range verdict.Result.Examples[checker.RemovedAdmitted.String()] {
-		bug.Errorf("%s %s", example.Node, example.Detail)
+		t.Errorf("%s %s", example.Node, example.Detail)
 	}
 }
 

@@ -84,5 +84,5 @@ func TestEndAtACutOffServerStopsMediaWhileItsSiblingsArePaused(t *testing.T) {
 
 func TestProgrammeHasTheFirstKeyFrameOfTheOnlyPicture(t *testing.T) {
 	t.Parallel()
-	checkSeedsPass(knownbug.ExpectFailure(t, "n-campaign8", `problems\n  on_air_not_exported: count is 1; at 1\.0\d+ s programme lacks the key frame [^\n]*\nexpected none$`), 8100295)
+	checkSeedsPass(t, 8100295)
 }

@@ -76,8 +76,7 @@ func TestFailbackMovesNoLink(t *testing.T) {
 	if dialCount := counts["supplier dialed"]; dialCount > 0 {
 		bug.Errorf("%d links were opened, expected none", dialCount)
 	}
-	videoBug := knownbug.ExpectFailure(t, "n-move1", `^main_on_time from the failback is (\S+),`).WithMinimum(0.95)
-	checkAtLeast(videoBug, "main_on_time from the failback", getMean(result, 12, 22, getMainShare), 0.9999)
+	checkAtLeast(t, "main_on_time from the failback", getMean(result, 12, 22, getMainShare), 0.9999)
 }
 
 func TestReturnOfARegionMovesEachPageOnceAndEndsAllTrafficToItsFallbackRegion(t *testing.T) {

@@ -78,7 +78,6 @@ func TestPagesWhoseAddressChangesInABurstPassTheQueueOfHandshakes(t *testing.T) 
 // Only a session debits a handshake and its retransmissions, and these attendees never receive the answer.
 func TestHandshakesThatAttendeesCannotReceiveKeepTheCap(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.ExpectFailure(t, "n-weak1", `^egress exceeded the cap for (\d00ms|[1-3](\.\d)?s),`)
 	result := runSimulation(t, newOptions(parseScenario(t, `warmup: 8s
 duration: 8s
 browser_share: 100%
@@ -90,6 +89,6 @@ access_classes:
   - {name: congested, share: 80%, uplink: 10Mbps, downlink: 1kbps, delay: 10ms, queue: 100ms, nat: udp_blocked}
 events: [{at: 0s, action: join, region: east, count: 900, over: 3s}]`))).Result
 	if tickCount := result.Violations["egress_cap"]; tickCount > 0 {
-		bug.Errorf("egress exceeded the cap for %v, expected never", time.Duration(tickCount)*tickDuration)
+		t.Errorf("egress exceeded the cap for %v, expected never", time.Duration(tickCount)*tickDuration)
 	}
 }

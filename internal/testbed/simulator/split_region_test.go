@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/testbed/checker"
-	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/scenario"
 	"example.com/meshrelay/internal/testbed/simulator"
 )
@@ -53,7 +52,6 @@ func TestRegionThatIsSplitBetweenItsServersAndItsFallbackRegionUsesOneFloor(t *t
 
 func TestSplitRegionUsesOneFloorWhileItsFallbackRegionIsCutOff(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.ExpectFailure(t, "X4", `^egress exceeded the cap for \d+ms,`)
 	result, duration := simulateSplitRegion(t, 1, func(options *simulator.Options) {
 		addBackboneCut(options)
 		// No path leads from the speaker of east to the half in west.
@@ -68,25 +66,20 @@ func TestSplitRegionUsesOneFloorWhileItsFallbackRegionIsCutOff(t *testing.T) {
 		t.Errorf("the violations are %v, expected only egress_cap", result.Violations)
 	}
 	if duration > 0 {
-		bug.Errorf("egress exceeded the cap for %v, expected never", duration)
+		t.Errorf("egress exceeded the cap for %v, expected never", duration)
 	}
 }
 
 func TestLastServerOfARegionKeepsManyPagesFromTheFallbackRegion(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.ExpectFailure(t, "n-fallback2", `^attendees used the fallback region for (\d00ms|\d(\.\d)?s),`)
-	for seed, isMarked := range map[int]bool{1: false, 3: true, 4: true} { // Half of all seeds show the bug.
+	for _, seed := range []int{1, 3, 4} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			events := formatServerEvents(0, 2, "at: 1s, action: pause_server")
 			source := parseScenario(t, fmt.Sprintf("seed: %d\nbrowser_share: 100%%\n", seed)+regionTestSettings+fallbackRegions+"duration: 4s\nevents:"+events)
 			source.Regions[0].AttendeeCount, source.AccessClasses[0].Uplink = 700, 1e6 // No credit pays for the handshakes.
-			var reporter testing.TB = t
-			if isMarked {
-				reporter = bug.BindSubtest(t)
-			}
 			if tickCount := runSimulation(t, newOptions(source)).Result.Violations[checker.CrossRegionPeer.String()]; tickCount > 0 {
-				reporter.Errorf("attendees used the fallback region for %v, expected never", time.Duration(tickCount)*tickDuration)
+				t.Errorf("attendees used the fallback region for %v, expected never", time.Duration(tickCount)*tickDuration)
 			}
 		})
 	}

@@ -2,7 +2,6 @@ package cell
 
 import (
 	"testing"
-	"time"
 
 	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/protocol/media/stripe"
@@ -26,24 +25,13 @@ func TestOnlyChannelsWithFramesAfterAGapNeedAKeyFrame(t *testing.T) {
 	}
 }
 
-func TestRationOnTheFloorPaysThePrimaryAudioPathBeforeTheSecond(t *testing.T) {
+func TestPrimaryAudioPathIsPaidBeforeTheSecond(t *testing.T) {
 	planner := newCohortPlanner(t, 0)
-	planner.ration = videoRation{cellState: planner.cellState, isActive: true}
 	own := &rescuer{cellState: planner.cellState, planner: planner}
 	for index, expected := range map[int]egress.Priority{stripe.Base: egress.EssentialPriority, stripe.SecondBase: egress.PlannedPriority} {
 		attendee := &client{subscription: subscription{granted: stripe.GetMask(index)}}
 		if priority := own.getManifestPriority(attendee, wire.SeedCause, false, false); priority != expected {
 			t.Errorf("a seed of stripe %d has priority %d, expected %d", index, priority, expected)
-		}
-	}
-}
-
-func TestDroppedControlMessagesDoNotEndThePlanOfARation(t *testing.T) {
-	for isActive, expected := range map[bool]time.Duration{false: maxSeedDeficit, true: 0} {
-		planner := newCohortPlanner(t, 0)
-		planner.ration.isActive, planner.lastHealthy, planner.gate.lastControlDrop = isActive, planner.now.Add(-maxShortage), planner.now
-		if deficit := planner.measureDeficit(true); deficit != expected {
-			t.Errorf("with an active ration %t, the deficit is %v, expected %v", isActive, deficit, expected)
 		}
 	}
 }

@@ -106,15 +106,17 @@ type Capacity struct {
 // EstimateCapacity returns the capacity under conditions.
 func EstimateCapacity(conditions *Conditions) Capacity {
 	hasCredit := conditions.Allowance > creditRatio*conditions.FloorRate
+	// The whole meeting has no floor, so under its limit every copy with enough players raises the budget.
+	isLimited := conditions.MeetingRate < conditions.Allowance && !conditions.IsHoldingPlan && !conditions.IsIdle
 	capacity := Capacity{
-		CanEarn:  hasCredit || conditions.PossibleDelivery > earningMargin*conditions.BreakEvenRate,
+		CanEarn:  hasCredit || isLimited || conditions.PossibleDelivery > earningMargin*conditions.BreakEvenRate,
 		IsFull:   conditions.IsDeferringChunks,
 		CanPause: conditions.IsHoldingPlan || conditions.IsIdle || conditions.IsRefusingAudio,
 	}
 	capacity.NeedsCredit = capacity.CanEarn && conditions.Allowance < ampleCreditRatio*conditions.FloorRate
 	switch {
 	case !capacity.CanEarn:
-	case planShare*(conditions.AudioRate+conditions.WaitingAudioRate) > conditions.divideAllowance(conditions.FloorRate, 1).AudioRate:
+	case isLimited, planShare*(conditions.AudioRate+conditions.WaitingAudioRate) > conditions.divideAllowance(conditions.FloorRate, 1).AudioRate:
 		capacity.Order = CreditFirst
 	case hasCredit || conditions.IsHoldingPlan:
 		capacity.Order = PlanFirst

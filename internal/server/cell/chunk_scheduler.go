@@ -2,6 +2,7 @@ package cell
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -56,8 +57,8 @@ func (scheduler chunkScheduler) canSendChunk(attendee *client, index, byteCount 
 	switch {
 	case weight == 1 && index != stripe.Fallback, weight < allocator.EarningWeight && scheduler.store.Layout.GetClass(index) == stripe.FullLevel:
 		priority = egress.LeafPriority
-	case weight == 1 && !scheduler.tracker.HasBacklog():
-		priority = egress.AdmissionPriority // Pacing would refuse the last picture while the cap has room for it.
+	case weight == 1 && scheduler.tracker.GetWaitingCount() == 0 && math.IsInf(scheduler.budget.GetMeetingLimit(), 1):
+		priority = egress.AdmissionPriority // Pacing would refuse the last picture while the cap has room, and nobody waits for that.
 	case weight < allocator.EarningWeight && !isForwardedPicture:
 		priority = egress.JoinPriority
 	case capacity.Order == allocator.AudioFirst && !isForwardedPicture:

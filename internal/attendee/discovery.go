@@ -2,13 +2,11 @@ package attendee
 
 import (
 	"net/netip"
-	"slices"
 	"time"
 
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/base/node"
 	"example.com/meshrelay/internal/link/session"
-	"example.com/meshrelay/internal/protocol/deployment"
 	"example.com/meshrelay/internal/protocol/wire"
 )
 
@@ -110,9 +108,7 @@ func (attendee *Attendee) superviseDiscovery() {
 func (attendee *Attendee) handleProbeReply(_ clock.Instant, server node.Endpoint, observed netip.AddrPort, hint session.ProbeHint) {
 	connection := &attendee.connection
 	found := &connection.discovery
-	index := slices.IndexFunc(attendee.getServers(), func(candidate deployment.Server) bool {
-		return slices.Contains(candidate.CellAddresses, server.Address)
-	})
+	index := attendee.findServer(server)
 	assignment := wire.DecodeAssignment(hint)
 	if index >= 0 && assignment.IsValid() { // A server that is not ready gives no hint, and ignores dials.
 		attendee.noteHomeAnswer(uint8(index), assignment)

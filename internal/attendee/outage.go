@@ -87,7 +87,7 @@ func (state *outage) getDialTime(need mesh.ServerNeed, spread time.Duration) clo
 // handleLossOfServers closes the sessions to the servers, or ends an attempt to open one. Links to neighbors that answer stay.
 func (attendee *Attendee) handleLossOfServers() {
 	state := &attendee.outage
-	attendee.connection.serverSearch.answeredServers = 0
+	attendee.connection.search.answeredServers = 0
 	if !attendee.mesh.HasAnsweringNeighbor() {
 		attendee.reconnectAlone()
 		return

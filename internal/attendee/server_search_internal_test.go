@@ -19,7 +19,7 @@ func TestProbeReplyOfARefusingServerDoesNotKeepASuspectPrimary(t *testing.T) {
 		state := &player.connection
 		state.cells.region = &deployment.Region{Servers: []deployment.Server{{}, {CellAddresses: []netip.AddrPort{address}}}}
 		state.primary, state.backup = &serverLink{supplier: &mesh.Supplier{}}, &serverLink{cell: wire.CellID{Server: 1}}
-		state.suspectSince, state.lastContact, state.serverSearch.endpoints = suspectSince, suspectSince, []node.Endpoint{{Address: address}}
+		state.suspectSince, state.lastContact, state.search.endpoints = suspectSince, suspectSince, []node.Endpoint{{Address: address}}
 		if hasRefused {
 			state.refusedServers.Add(1)
 		}

@@ -87,7 +87,7 @@ func (attendee *Attendee) SetDeployment(now clock.Instant, servers *deployment.D
 	if hasLostPrimary {
 		attendee.dropServer(connection.primary)
 	}
-	attendee.endServerSearch()
+	attendee.endSearch()
 	attendee.config.Deployment, connection.cells = servers, newCellSelector(region)
 	connection.cells.setAssignment(previous.latest)
 	attendee.mesh.SetServers(region.Servers)

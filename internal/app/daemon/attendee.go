@@ -65,7 +65,7 @@ func StartAttendee(participant *Participant, logger *slog.Logger, players ...med
 	agent.machine = attendee.New(native.ReadClock(), env, attendee.Config{
 		Deployment: &participant.Deployment.Deployment, Region: participant.Region, Token: participant.Token,
 		Settings: participant.Deployment.Settings, Player: &agent.player, UploadLimit: int64(participant.Agent.UploadLimit),
-		DataChannels: agent.channels, LANRate: participant.lanRate, IsRegionLost: isRegionLost,
+		DataChannels: agent.channels, LANRate: participant.lanRate, IsRegionLost: isRegionLost, CheckServer: agent.checkServer,
 	})
 	agent.channels.Events = agent.machine
 	host.Start(agent.machine)
@@ -77,7 +77,8 @@ func StartAttendee(participant *Participant, logger *slog.Logger, players ...med
 }
 
 func (agent *Attendee) checkRegionLoss(ctx context.Context) {
-	if agent.GetStatus().State == attendee.Connecting && agent.Participant.isRegionLost(ctx) {
+	status := agent.GetStatus()
+	if status.State == attendee.Connecting && (status.IsStream && agent.Participant.isRegionHosted(ctx) || agent.Participant.isRegionLost(ctx)) {
 		agent.host.Call(agent.machine.HandleRegionLoss)
 	}
 }

@@ -1,13 +1,19 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
 	"net/http"
+	"net/url"
 	"slices"
 	"time"
 
 	"example.com/meshrelay/internal/app/httpapi"
+	"example.com/meshrelay/internal/attendee"
+	"example.com/meshrelay/internal/base/clock"
+	"example.com/meshrelay/internal/protocol/deployment"
 )
 
 // regionPingTimeout spans a TLS handshake with each of several servers, which are asked in turn.
@@ -31,6 +37,21 @@ func (participant *Participant) isRegionLost(ctx context.Context) bool {
 	}
 	defer participant.HTTPClient.CloseIdleConnections()
 	return !participant.pingAnyServer(ctx, participant.listServerURLs(participant.Region)) && participant.pingAnyServer(ctx, participant.listServerURLs(fallback))
+}
+
+// isRegionHosted reports whether a server of the fallback region says that the participant's audience is there. A server of its own
+// region that has returned then has the handshakes of that whole audience in its queue.
+func (participant *Participant) isRegionHosted(ctx context.Context) bool {
+	fallback, hasFallback := participant.Deployment.FindFallbackRegion(participant.Region)
+	if !hasFallback {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, regionPingTimeout)
+	defer cancel()
+	admission, _ := httpapi.TryServers(ctx, participant.listServerURLs(fallback), func(ctx context.Context, serverURL string) (httpapi.Admission, error) {
+		return fetchAdmission(ctx, participant.HTTPClient, serverURL, participant.getRegionName())
+	})
+	return admission.IsRegionLost
 }
 
 // listServerURLs returns those of region in random order.
@@ -65,4 +86,27 @@ func pingServer(ctx context.Context, client *http.Client, serverURL string) erro
 		return fmt.Errorf("ping %s: status is %d, expected %d", serverURL, response.StatusCode, http.StatusNoContent)
 	}
 	return nil
+}
+
+// checkServer implements attendee.Config.CheckServer.
+func (agent *Attendee) checkServer(server *deployment.Server) {
+	name, serverURL, client := server.Name, server.URL, cmp.Or(agent.Participant.HTTPClient, http.DefaultClient)
+	go func() {
+		ctx, cancel := context.WithTimeout(context.Background(), attendee.ServerCheckTimeout)
+		defer cancel()
+		admission, err := fetchAdmission(ctx, client, serverURL, "")
+		if admission.IsAdmitting || err != nil && ctx.Err() == nil {
+			agent.host.Call(func(now clock.Instant) { agent.machine.HandleServerCheck(now, name, err == nil) })
+		}
+	}()
+}
+
+func fetchAdmission(ctx context.Context, client *http.Client, serverURL, regionName string) (admission httpapi.Admission, err error) {
+	response, err := httpapi.SendRequest(ctx, client, http.MethodGet, serverURL+httpapi.AdmissionPath+"?region="+url.QueryEscape(regionName), "", nil)
+	if err != nil {
+		return admission, err
+	}
+	defer response.Body.Close()
+	err = json.NewDecoder(response.Body).Decode(&admission)
+	return admission, err
 }

@@ -11,6 +11,7 @@ import (
 	"example.com/meshrelay/internal/app/branding"
 	"example.com/meshrelay/internal/app/gateway"
 	"example.com/meshrelay/internal/app/web"
+	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/driver/native"
 	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/server/ingest"
@@ -39,6 +40,7 @@ func (process *Server) mountPages() error {
 		GetControl: process.getControl, GetTitle: process.getTitle, AddViewer: process.addViewer, GetRegions: process.getPublishedRegions,
 		IsIsolated:                cacheResult(func() bool { return process.GetIngestStatus().Availability != ingest.Available }),
 		AuthenticateReplayViewer:  process.authenticateReplayViewer,
+		IsAdmitting:               cacheResult(process.isAdmitting),
 		IsDelayingHandshakes:      process.handshakeDelays.isDelaying,
 		IsResuming:                cacheResult(consoleServer{process}.IsResuming),
 		HasJustResumed:            cacheResult(func() bool { return process.getQueuedDuration(0) > 0 }),
@@ -58,6 +60,11 @@ func (process *Server) mountPages() error {
 		ServerOnlyDirectory: string(process.getServerOnlyDirectory()),
 	})
 	return nil
+}
+
+func (process *Server) isAdmitting() (isAdmitting bool) {
+	process.CellHosts[0].Call(func(clock.Instant) { isAdmitting = process.Machines.Cells[0].IsAdmitting() })
+	return isAdmitting
 }
 
 // serverOnlyDirectory is web.ServerSiteConfig.ServerOnlyDirectory as a console.ChoiceStore.

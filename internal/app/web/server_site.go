@@ -48,6 +48,8 @@ type ServerSiteConfig struct {
 	IsIsolated func() bool
 	// IsRegionLost returns pageconfig.Config.IsRegionLost for the index region. It may be nil.
 	IsRegionLost func(region int) bool
+	// IsAdmitting reports whether the cells accept sessions. It may be nil, and must be cheap.
+	IsAdmitting func() bool
 	// IsDelayingHandshakes reports whether WebSockets wait for the egress budget. It may be nil, and must be cheap.
 	IsDelayingHandshakes func() bool
 	// IsResuming is the argument of httpapi.DelayRequest. It must be cheap.
@@ -100,6 +102,7 @@ func MountServerSite(mux *http.ServeMux, siteConfig ServerSiteConfig) {
 	})
 	mux.Handle("GET /api/ping", httpapi.NoContentHandler)
 	mux.Handle("GET /api/handshakes", httpapi.AllowCrossOrigin(http.HandlerFunc(site.serveHandshakeState)))
+	mux.Handle("GET "+httpapi.AdmissionPath, httpapi.AllowCrossOrigin(http.HandlerFunc(site.serveAdmission)))
 	mux.Handle("GET /api/availability", httpapi.AllowCrossOrigin(httpapi.HandlerFunc(site.serveAvailability)))
 	mux.Handle("OPTIONS /api/events", httpapi.NoContentHandler)
 	mux.Handle("GET /api/events", httpapi.AllowCrossOrigin(httpapi.HandlerFunc(site.serveEvents)))
@@ -193,6 +196,14 @@ func (site *serverSite) serveAvailability(writer http.ResponseWriter, _ *http.Re
 	}
 	writer.WriteHeader(http.StatusNoContent)
 	return nil
+}
+
+// serveAdmission answers attendee.Config.CheckServer. An error status would be taken for that of a reverse proxy whose server is down.
+func (site *serverSite) serveAdmission(writer http.ResponseWriter, request *http.Request) {
+	region, err := site.Deployment.FindRegion(request.URL.Query().Get("region"))
+	httpapi.WriteJSON(writer, httpapi.Admission{
+		IsAdmitting: site.IsAdmitting != nil && site.IsAdmitting(), IsRegionLost: err == nil && site.IsRegionLost != nil && site.IsRegionLost(region),
+	})
 }
 
 // serveHandshakeState tells a page whether a slow WebSocket handshake is to be expected.

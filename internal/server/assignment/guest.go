@@ -17,7 +17,8 @@ const returnDuration, returnSpread = 10 * time.Second, 5 * time.Second
 
 // GuestKeeper is the Keeper of a guest region's cells on a server of its fallback region. It publishes tables in the indices of
 // deployment.GetAttendeeRegion: its own after the loss of that region, and otherwise that region's, from stableDuration after
-// its return, or at once if it is distant. A coordinator that is heard here may be unreachable for attendees, so the cells always admit those who come.
+// its return, or at once if it is distant or has most of the attendees.
+// A coordinator that is heard here may be unreachable for attendees, so the cells always admit those who come.
 type GuestKeeper struct {
 	*Keeper
 	home         *deployment.Region
@@ -90,6 +91,9 @@ func (guest *GuestKeeper) HandleTick(now clock.Instant, isAvailable, hasAllSpeak
 	returnDelay := stableDuration
 	if guest.IsDistant {
 		returnDelay = partnerTimeout
+	}
+	if guest.lossTime != 0 && guest.lossTime < guest.homeTime && guest.planner.partnerAttendeeCount > guest.countAttendees() {
+		guest.lossTime = min(guest.lossTime, now.Add(-returnDelay)) // Most attendees are in their own region, so the others cost less there.
 	}
 	switch sinceLoss := now.Sub(guest.lossTime); {
 	case guest.lossTime == 0:

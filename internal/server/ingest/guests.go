@@ -96,7 +96,8 @@ func (machine *Machine) listServedGuestRegions() (names []string) {
 	return names
 }
 
-func (machine *Machine) listHostedGuestRegions() (regions []uint8) {
+// ListHostedGuestRegions returns Status.HostedGuestRegions.
+func (machine *Machine) ListHostedGuestRegions() (regions []uint8) {
 	for _, guest := range machine.guests {
 		if guest.assignments.IsHosting() {
 			regions = append(regions, guest.Region)

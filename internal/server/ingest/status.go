@@ -102,7 +102,7 @@ func (machine *Machine) GetStatus(now clock.Instant) Status {
 		IsDraining: machine.isDraining, Clock: machine.region, Counters: machine.counters,
 		ActiveSpeaker: machine.layout.GetActiveSpeaker(), ThumbnailSpeakers: machine.layout.GetThumbnailSpeakers(), Recording: machine.recording.GetStatus(now),
 	}
-	status.LostGuestRegions, status.HostedGuestRegions = machine.listServedGuestRegions(), machine.listHostedGuestRegions()
+	status.LostGuestRegions, status.HostedGuestRegions = machine.listServedGuestRegions(), machine.ListHostedGuestRegions()
 	status.IsReady = status.UnreadyReason == ""
 	if machine.isReady() {
 		status.Control, status.ControlHeads = machine.snapshot, machine.replica.GetHeads()

@@ -39,3 +39,23 @@ func TestPageLearnsThatItsRegionHasHungSinceItsDownload(t *testing.T) {
 	viewer.execute("startCore()")
 	viewer.waitForTrue("postedConfigs.at(-1).IsRegionLost")
 }
+
+func TestPageTellsARunningServerFromOneThatHangsOrIsDown(t *testing.T) {
+	runInParallel(t)
+	cluster := startCluster(t, localcluster.Config{RegionNames: []string{"west"}, ServersPerRegion: 3})
+	serverURLs := cluster.Deployment.GetServerURLs()
+	token, err := cluster.IssueToken(auth.Claims{Subject: "viewer", Role: auth.Attendee})
+	testutil.CheckNoError(t, err)
+	viewer := startBrowser(t).openPage(config.FormatLink(serverURLs[0], token), "")
+	waitForResult := func(timeoutMs int, expected string) {
+		viewer.execute(fmt.Sprintf(`clearInterval(window.checkTimer);
+			window.checkTimer = setInterval(async () => window["result%[2]d"] = String(await (await import("/assets/server_sockets.js")).checkServer(%[1]q, %[2]d)), 200)`,
+			serverURLs[2], timeoutMs))
+		viewer.waitForTrue(fmt.Sprintf("window.result%d === %q", timeoutMs, expected))
+	}
+	waitForResult(10_000, "true")
+	testutil.CheckNoError(t, cluster.Processes[2].SendSignal(syscall.SIGSTOP))
+	waitForResult(300, "undefined")
+	testutil.CheckNoError(t, cluster.Processes[2].SendSignal(syscall.SIGKILL))
+	waitForResult(20_000, "false")
+}

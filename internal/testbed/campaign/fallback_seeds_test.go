@@ -36,7 +36,13 @@ func TestProducerRepeatsACompleteCommandThatAllDisksHaveLost(t *testing.T) {
 // The supplier of an office is blocked from the last server, and its consumers are not.
 func TestConsumerTriesItsBackupBeforeItFollowsItsSupplierToTheFallbackRegion(t *testing.T) {
 	t.Parallel()
-	checkSeedsPass(knownbug.ExpectFailure(t, "n-campaign13", `problems\n  cross_region_peer: count is \d+; at 1\d\.\d+ s attendee \d in region 0 [^\n]*\nexpected none$`), 9500123)
+	checkSeedsPass(t, 9500123)
+}
+
+// A policer drops the probes of agents on UDP, whose servers still answer on TCP.
+func TestPolicedAgentsStayInTheirRegion(t *testing.T) {
+	t.Parallel()
+	checkSeedsPass(t, 12100072, 12200020)
 }
 
 // The removed attendee never reaches a server, so only its supplier can stop it.

@@ -13,12 +13,9 @@ import (
 // maxEpoch, so a shard reads only what every other has written.
 const lossDetectionDelay = time.Second
 
-// An attendee's owner polls for a request of the deployment every requestPollInterval. A page then has the fallback region's response
-// after pageCheckDuration, and an agent after agentCheckDuration, which includes the timeout of its own servers.
-const requestPollInterval, pageCheckDuration, agentCheckDuration = 250 * time.Millisecond, 500 * time.Millisecond, 2500 * time.Millisecond
-
-// returnDelay is the time from the return of a region's servers to that of its attendees.
-const returnDelay = 10 * time.Second
+// An attendee's owner polls for a request of the deployment every requestPollInterval. One on TCP then has the fallback region's response
+// after streamCheckDuration, and another after agentCheckDuration, which includes the timeout of its own servers.
+const requestPollInterval, streamCheckDuration, agentCheckDuration = 250 * time.Millisecond, 500 * time.Millisecond, 2500 * time.Millisecond
 
 // outageLog has the times at which the outages of one server have started and ended. Any shard may read it.
 type outageLog struct {
@@ -53,20 +50,44 @@ func (simulation *Simulation) isRegionLost(now time.Duration, region int) bool {
 
 // isRegionHosted models pageconfig.Config.IsRegionLost of a server of the fallback region, which stays true until the return starts.
 func (simulation *Simulation) isRegionHosted(now time.Duration, region int) bool {
-	for age := time.Duration(0); age < returnDelay; age += lossDetectionDelay {
-		if simulation.isRegionLost(now-age, region) {
+	run := simulation.options.Plan
+	fallback := *run.Scenario.Regions[region].FallbackRegion
+	for index := range run.Scenario.Regions[fallback].ServerCount {
+		if simulation.nodes[run.GetServerHost(fallback, index)].hostingLogs[region].wasDown(now - 2*maxEpoch) {
 			return true
 		}
 	}
-	return false
+	return simulation.isRegionLost(now, region)
+}
+
+// watchHosting records in hostingLogs what the server's program says until it ends.
+func (target *Node) watchHosting(program *serverProgram) {
+	running, isHosting := program.machineSet[0], make([]bool, len(target.hostingLogs))
+	var pollProgram engine.TimerFunc
+	pollProgram = func(now time.Duration) {
+		var hosted []uint8
+		if running.handler != nil && !running.isPaused {
+			hosted = program.Ingest.ListHostedGuestRegions()
+		}
+		for region := range target.hostingLogs {
+			switch log, isHosted := &target.hostingLogs[region], slices.Contains(hosted, uint8(region)); {
+			case isHosted && !isHosting[region]:
+				log.addTime(&log.startTimes, now)
+			case !isHosted && isHosting[region]:
+				log.addTime(&log.endTimes, now)
+			}
+			isHosting[region] = slices.Contains(hosted, uint8(region))
+		}
+		if running.handler != nil {
+			target.shard.ScheduleTimer(now+requestPollInterval, pollProgram)
+		}
+	}
+	target.shard.ScheduleTimer(target.shard.GetTime()+requestPollInterval, pollProgram)
 }
 
 // watchRegionLoss models the HTTP requests by which the owner of the attendee on running learns that region is lost.
 func (target *Node) watchRegionLoss(running *machine, region int) {
-	program, checkDuration, isLost := running.getProgram().(*attendee.Attendee), agentCheckDuration, target.simulation.isRegionLost
-	if target.simulation.options.Plan.Attendees[target.index].IsPage {
-		checkDuration, isLost = pageCheckDuration, target.simulation.isRegionHosted
-	}
+	program := running.getProgram().(*attendee.Attendee)
 	var pollProgram engine.TimerFunc
 	pollProgram = func(now time.Duration) {
 		if running.handler == nil {
@@ -74,8 +95,12 @@ func (target *Node) watchRegionLoss(running *machine, region int) {
 		}
 		target.shard.ScheduleTimer(now+requestPollInterval, pollProgram)
 		reading := running.clock.ReadClock(now)
+		status, checkDuration, isLost := program.GetStatus(reading), agentCheckDuration, target.simulation.isRegionLost
+		if status.IsStream || target.simulation.options.Plan.Attendees[target.index].IsPage {
+			checkDuration, isLost = streamCheckDuration, target.simulation.isRegionHosted
+		}
 		isAbleToAsk := !running.isPaused && target.outages[blockedCause] == nil
-		mayNeedFallback := program.GetStatus(reading).State == attendee.Connecting || isLost(now, region) // A test may take the other requests.
+		mayNeedFallback := status.State == attendee.Connecting || isLost(now, region) // A test may take the other requests.
 		if isAbleToAsk && mayNeedFallback && program.TakeDeploymentRequest(reading) && isLost(now, region) {
 			target.shard.ScheduleTimer(now+checkDuration, engine.TimerFunc(func(time.Duration) {
 				if running.handler != nil {

@@ -68,3 +68,19 @@ export function openServerSocket(url, protocol, connectedURL) {
   sockets.add(socket);
   return socket;
 }
+
+/**
+ * Returns true if the server at url admits attendees, and false if it is down. The result is undefined if it is not ready or does not answer in time.
+ * @param {string} url
+ * @param {number} timeoutMs
+ * @returns {Promise<boolean | undefined>}
+ */
+export async function checkServer(url, timeoutMs) {
+  const signal = AbortSignal.timeout(timeoutMs);
+  try {
+    const response = await fetch(`${url}/api/admission`, { cache: "no-store", signal });
+    return response.ok && ((await response.json()).is_admitting || undefined);
+  } catch {
+    return signal.aborted ? undefined : false;
+  }
+}

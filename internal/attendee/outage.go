@@ -169,8 +169,12 @@ func (attendee *Attendee) isLeavingSearchToSeeds() bool {
 	if backup := connection.backup; connection.suspectSince != 0 && backup.isEstablished() && backup.supplier.Link.LastReceive > connection.suspectSince.Add(streamStallTimeout) {
 		return false // Its packets keep an outage from starting, and the neighbors' manifests may be of a timeline that only it can tell.
 	}
-	return connection.isStream && (connection.suspectSince != 0 || connection.primary == nil) && !attendee.outage.isActive() &&
-		attendee.mesh.GetManifestAge() > attendee.playout.GetDelay() && attendee.mesh.GetServerNeed() == mesh.NoNeed
+	return connection.isStream && (connection.suspectSince != 0 || connection.primary == nil) && attendee.isAwaitingSeeds()
+}
+
+// isAwaitingSeeds reports whether the media has stopped above neighbors that supply everything.
+func (attendee *Attendee) isAwaitingSeeds() bool {
+	return !attendee.outage.isActive() && attendee.mesh.GetManifestAge() > attendee.playout.GetDelay() && attendee.mesh.GetServerNeed() == mesh.NoNeed
 }
 
 // areServersSilent reports whether no server has answered for twice as long as a failover takes.

@@ -23,6 +23,8 @@ Each file of `decisions/` gives one problem, the options that were tried with th
 - [Counting what was owed in the console](decisions/console-figures.md)
 - [The console's figures, and the rehearsal](decisions/console-reports-rehearsal.md)
 - [Control traffic that fits the floor](decisions/control-allowance.md)
+- [One report in four](decisions/sampled-reports.md)
+- [One selector of servers, and a region that is only busy](decisions/server-selector.md)
 - [The control log](decisions/control-log.md)
 - [Links to pages](decisions/data-channels.md)
 - [Showing each defence at work](decisions/defences.md)

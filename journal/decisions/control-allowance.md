@@ -96,7 +96,7 @@ It misses two of 14 targets: egress is 7.04% against 7%, and `mesh_egress_share`
 - **A ping in every tick.** The first version asked for a `Status` when the signer changed, and a growing cell made that ping optional again. 1,600 pages then sent 35,000 pings a second. Only the count by message type showed it.
 - **All further associations at once.** When the allowance passed the threshold, every link added its associations, and 1.4 MB of signals met the floor. The mode had released one member at a time. Each page now has a rank.
 - **A ramp in the page** was rejected on paper. A page whose own audio stalls briefly would stay on the floor's allowance for a second. The cell ramps instead.
-- **Rarer reports from leaves** were not built. The cap's rule accepts credit only 2 s after the delivery, so a report of every fourth second would have to count four times. That makes the cap statistical,
+- **Rarer reports from leaves** came [later](sampled-reports.md). The cap's rule accepts credit only 2 s after the delivery, so a report of every fourth second would have to count four times. That makes the cap statistical,
   and the tracker, the directives and the census all take 1.5 s without a report as absence. It would save a quarter of a page's packets and up to 39 B/s, which the invariant does not need. The gain would be processor time.
 - **More time for a busy server that signs** ([patch](../patches/busy-signer.patch), not applied). A saturated cell answers late, and pages then dial others. The patch extends the timeout while that server's manifests arrive, and asks for
   no padding while the allowance is scarce. On seed 8401, main video rose from 83.9% to 85.7% and `rescue_priority` fell from 6,469 to 2,459, but TCP's handshakes after a failover did not fall, and
@@ -104,5 +104,5 @@ It misses two of 14 targets: egress is 7.04% against 7%, and `mesh_egress_share`
   The next step is to pace them by the floor's allowance even with credit, while the old backup stays.
 - **Held reports stay.** They carry a failed cell's credit to the backup, which the allowance does not replace.
 - **The cell's health and the redial spread stay in `Status`.** A manifest is the server's, and both change seldom.
-- **One `ServerSelector`** was not built. `attendee/liveness.go` has the evidence on the primary that it would need.
+- **One selector of servers** came [later](server-selector.md).
 - **STUN keepalives** are refusable, and remain the largest control cost in a steady meeting. A browser sends them for each association, and a page cannot stop that.

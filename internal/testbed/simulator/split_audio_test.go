@@ -9,10 +9,10 @@ import (
 	"example.com/meshrelay/internal/testbed/simulator"
 )
 
-// The floor carries the audio of all, but the guests get at least 30% of it.
+// The floor carries the audio of all, but the guests get a part of it.
 func TestFewGuestsOfTheFallbackRegionLeaveTheOthersTheirAudio(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.ExpectFailure(t, "n-split1", `^audio_on_time from 6 s after the split is (\S+),`).WithMinimum(0.6)
+	bug := knownbug.ExpectFailure(t, "n-split1", `^audio_on_time from 6 s after the split is (\S+),`).WithMinimum(0.8)
 	const guestCount, splitDuration = 6, 13 * time.Second
 	source := parseScenario(t, settledFallbackSettings+"duration: 14s\n")
 	source.Regions[0].AttendeeCount, source.Regions[0].SpeakerCount, source.AccessClasses[0].IsReceiveOnly = 150, 1, true

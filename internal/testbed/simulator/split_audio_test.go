@@ -4,15 +4,13 @@ import (
 	"testing"
 	"time"
 
-	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/scenario"
 	"example.com/meshrelay/internal/testbed/simulator"
 )
 
-// The floor carries the audio of all, but the guests get a part of it.
+// The floor carries the audio of all, unless the guests get 30% of it.
 func TestFewGuestsOfTheFallbackRegionLeaveTheOthersTheirAudio(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.ExpectFailure(t, "n-split1", `^audio_on_time from 6 s after the split is (\S+),`).WithMinimum(0.8)
 	const guestCount, splitDuration = 6, 13 * time.Second
 	source := parseScenario(t, settledFallbackSettings+"duration: 14s\n")
 	source.Regions[0].AttendeeCount, source.Regions[0].SpeakerCount, source.AccessClasses[0].IsReceiveOnly = 150, 1, true
@@ -26,5 +24,5 @@ func TestFewGuestsOfTheFallbackRegionLeaveTheOthersTheirAudio(t *testing.T) {
 	})
 	result := runSimulation(t, options).Result
 	checkAtLeast(t, "audio_on_time before the split", getMeanOfEast(result, -3, 0, getAudioShare), 0.99)
-	checkAtLeast(bug, "audio_on_time from 6 s after the split", getMeanOfEast(result, 7, 13, getAudioShare), 0.99)
+	checkAtLeast(t, "audio_on_time from 6 s after the split", getMeanOfEast(result, 7, 13, getAudioShare), 0.99)
 }

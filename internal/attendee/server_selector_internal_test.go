@@ -21,7 +21,7 @@ func runSelector(selector *serverSelector, needs searchNeeds, start, end time.Du
 			selector.enterState(now, state, []uint8{4, 0, 1, 2, 3, 5})
 		}
 		if due := selector.takeDueServers(now, &needs); len(due) > 0 {
-			events = append(events, fmt.Sprint(elapsed, " ask ", due))
+			events = append(events, fmt.Sprintf("%v ask %d", elapsed, due))
 		}
 		if server, isFound := selector.takeAdmittingServer(now, needs.linkedServers); isFound {
 			events = append(events, fmt.Sprint(elapsed, " dial ", server))

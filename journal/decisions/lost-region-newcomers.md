@@ -19,7 +19,7 @@ region is lost: a page asks one server of the fallback region, and an agent ping
 | That, and the fallback region says "lost" for as long as it has the audience | 4.96 s; 6.9 s on seed 2 | | |
 
 The second change is for the seconds after one server has returned. The audience then dials it as a backup, and a newcomer waited behind those 800 handshakes until it failed again.
-The two gaps over 5 s of seed 2 are agents without UDP in that queue. Their ping shows only that their own server runs, and its timeout adds 2 s once it does not.
+The two gaps over 5 s of seed 2 are agents without UDP in that queue. Their ping shows only that their own server runs, and its timeout adds 2 s once it does not. [A later change](server-selector.md) ends them.
 Pages that only servers can feed lose 4.5 s at the first pause.
 
 ## Scattering: three attempts that failed

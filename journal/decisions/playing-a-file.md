@@ -9,15 +9,26 @@ Only the encoder differs: 30 frames a second at a camera's size, where a screen 
 
 Chromium, with a flash and a tone once a second, on two cores of a machine at a load of 50 to 100.
 
-| Source of the sound | Picture behind sound |
+The audio track of `captureStream` was silent when the same element was shared a second time. `createMediaElementSource` pulls the sound in the graph that feeds the encoder, so the element's clock follows what is sent.
+With it the picture follows the sound by 0 to 41 ms in the recording, and by -6 to 43 ms where it reaches an attendee's video element. Its cost is that the player's volume applies to attendees, and the card says when it is muted.
+
+## A late picture that was not the file's
+
+The test found the picture -294, 222 and 490 ms from the sound in different runs, and once scattered over a whole second. My guesses were the queue of `captureStream`, a lack of processor time, and a background tab. All were wrong.
+Measuring at four points showed that the frames reached the attendee's video element on time, and that the element presented them late. The test's period of 1 s had hidden how late.
+
+A camera does the same after its speaker was backstage for 3 s, while the main tile is hidden. It lasted for all 90 s of a run.
+
+| The hidden tile | The element's lag |
 | --- | --- |
-| The audio track of `captureStream` | -364 to -172 ms at an attendee. A second share of the same element was silent. |
-| **`createMediaElementSource`** | 6 to 41 ms in the recording, and a median of 47 ms at an attendee, in 35 s |
+| `display: none`, as before | 1.5 to 1.7 s in three runs |
+| The same, and every frame has the timestamp 0 | Still late |
+| The same, and `pause` and `play` afterwards | 4.3 s |
+| `visibility: hidden` | 1.4 s |
+| The same as before, and the track is attached again | Under 0.2 s. It was rejected, since it would lose a still slide until its next key frame. |
+| **`opacity: 0`** | Under 0.2 s |
 
-The second pulls the element's sound in the graph that feeds the encoder, so the element's clock follows what is sent. Its cost is that the player's volume applies to attendees, and the card says when it is muted.
-
-The first run with it showed 222 ms at the attendee, and I took that for a fault of the new source. The next run's recording had 19 ms, and the attendee's single samples ranged from 18 to 327 ms: its page lacked processor time.
-With other tests on the same two cores they scattered over a whole second. So the test waits for three good samples in a row, which a constant offset never gives.
+Only the attendee's main tile has that rule. The monitors of speakers and producers hide their tiles in the same way, and were not measured.
 
 ## What the first tests found
 

@@ -43,6 +43,6 @@ The 1.8 s are the presence timeout of 1 s and the 0.7 s for which the transcoder
 
 ## Not done
 
-- The director runs in the process, not in the simulated core, so the campaign does not cover its choice of a publisher. It was not run with a large audience; the mesh gets the three layers of a speaker at the meeting's rate.
+- The director runs in the process, not in the simulated core, so the campaign does not cover its choice of a publisher. It was not run with a large audience, and the conversion's processor time was not measured; the mesh gets the three layers of a speaker at the meeting's rate.
 - The media also crosses the backbone to regions that were not chosen.
 - If no server of the chosen regions has ffmpeg, the meeting goes live without media, and only the servers' logs say why. The command checks only the server that takes it.

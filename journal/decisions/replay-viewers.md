@@ -10,3 +10,6 @@
 | Storage | A Part of the meeting's report for each run of a server | A new kind of file would need its own repair, refill, backup, deletion and erasure. |
 
 A page can lie, but only about itself, and within the replay's length. A second that somebody watches twice counts once. A person has at most 100 spans on one server.
+
+**Measurements.** `BenchmarkReplay`, one run, with 100,000 viewers of three spans each on one server with `GOMAXPROCS=1`, on a busy machine. It took 3,834 checks with spans per CPU second, including the saves every 5 s, against 4,211 without.
+The report of all 100,000 took 0.47 CPU seconds. Each save rewrites the whole Part, as for attendees. A killed server loses only the last 5 s of a viewer who has left.

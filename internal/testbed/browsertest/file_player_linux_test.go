@@ -61,17 +61,7 @@ func (page *page) waitForSync() {
 	// ITU-R BT.1359 finds sound that leads by 90 ms, or lags by 185 ms, acceptable.
 	const minSkewMs, maxSkewMs, sampleCount, maxToneCount = -185, 90, 3, 30
 	hasStalled := testutil.WatchForStall(page.t)
-	page.execute(`[probe.soundOnsets, window.deliveredFlashes] = [[], []];
-		const [context, track] = [new OffscreenCanvas(1, 1).getContext("2d", {willReadFrequently: true}), document.querySelector("#stage video").srcObject.getTracks()[0].clone()];
-		let wasWhite = true;
-		new MediaStreamTrackProcessor({track}).readable.pipeTo(new WritableStream({write(frame) {
-			const time = performance.timeOrigin + performance.now();
-			context.drawImage(frame, 4, 4, 16, 8, 0, 0, 1, 1);
-			frame.close();
-			const isWhite = context.getImageData(0, 0, 1, 1).data[0] > 200;
-			if (isWhite && !wasWhite) deliveredFlashes.push(time);
-			wasWhite = isWhite;
-		}}))`)
+	page.watchDeliveredFlashes()
 	waitUntil(page.t, func() error {
 		played := getValue[onsets](page, "({soundOnsets: probe.soundOnsets, flashOnsets: deliveredFlashes})")
 		for end := sampleCount; end <= len(played.Sound); end++ {

@@ -99,6 +99,7 @@ Each file of `decisions/` gives one problem, the options that were tried with th
 - [The floor starts only the first cells](decisions/restart-of-many-cells.md)
 - [What a server costs, and against what](decisions/server-cost.md)
 - [Adding and retiring servers](decisions/server-membership.md)
+- [Parking a deployment between meetings](decisions/parking.md)
 - [Media first on a server without spare processor time](decisions/server-overload.md)
 - [Sessions](decisions/sessions.md)
 - [Shared screens](decisions/shared-screens.md)

@@ -13,6 +13,9 @@ type deploymentCommand struct {
 	AddServer    addServerCommand    `cmd:"" help:"Add a server to a region."`
 	RetireServer retireServerCommand `cmd:"" help:"Remove a server for good."`
 	ReplaceKey   replaceKeyCommand   `cmd:"" help:"Give a server new keys. Links stay valid."`
+	Park         parkCommand         `cmd:"" help:"Move all stored data to one region, and release the other regions' servers."`
+	Resume       resumeCommand       `cmd:"" help:"Give parked regions new hosts, and write a cloud-init file for each. Without --region, write them for all servers."`
+	Check        checkCommand        `cmd:"" help:"Wait for all servers, and check them and the paths between them."`
 	RotateKey    rotateKeyCommand    `cmd:"" help:"Replace the key that signs links, without an outage."`
 }
 

@@ -55,6 +55,7 @@ func (command *doctorCommand) Run(ctx context.Context) error {
 		if checkConfig.HTTPClient, err = httpapi.NewClient(cmp.Or(agent.CAFile, checkConfig.Server.TLS.CAFile)); err != nil {
 			return err
 		}
+		checkConfig.Server = checkConfig.Server.ApplyStoredMembership()
 		checkConfig.Deployment = checkConfig.Server.Deployment
 	case agent.DeploymentFile != "":
 		if checkConfig.Deployment, err = config.LoadDeployment(agent.DeploymentFile); err != nil {

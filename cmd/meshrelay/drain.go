@@ -60,7 +60,8 @@ func selectServers(source *config.Deployment, name string) ([]deployment.Server,
 		}
 	}
 	if index, err := source.FindRegion(name); err == nil {
-		return source.Regions[index].ListServers(), nil
+		_, err = source.FindUnparkedRegion(name)
+		return source.Regions[index].ListServers(), err
 	}
 	return nil, fmt.Errorf("server or region is %q, expected one of: %s", name, strings.Join(names, ", "))
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
+	"strings"
 
 	"example.com/meshrelay/internal/app/config"
 )
@@ -14,6 +15,7 @@ type initCommand struct {
 	Fallback  []string `placeholder:"REGION=FALLBACK" help:"A region on the same continent whose servers REGION uses while none of its own answers; repeat the flag for each region."`
 	Meeting   string   `default:"all-hands" help:"Name of the first meeting."`
 	Title     string   `help:"What the pages call the meeting. The default is its name."`
+	LinkURL   string   `name:"link-url" placeholder:"URL" help:"Base URL of all links, whose host name leads to any server. Links then outlast the servers."`
 	portFlags
 	ACMEDirectory string   `name:"acme-directory" placeholder:"URL" help:"Servers order and renew their certificates at this ACME directory, whose terms you accept."`
 	ACMEEmail     string   `name:"acme-email" placeholder:"ADDRESS" help:"Contact of the ACME accounts."`
@@ -41,7 +43,7 @@ func (command *initCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	cluster.Deployment.Title = command.Title
+	cluster.Deployment.Title, cluster.Deployment.LinkURL = command.Title, strings.TrimRight(command.LinkURL, "/")
 	if err := cluster.Deployment.SetFallbackRegions(command.Fallback); err != nil {
 		return err
 	}

@@ -206,7 +206,7 @@ func (job *directoryCopy) checkMeeting(id segment.MeetingID) {
 	}
 	expected, isSealed := ledger.Held, hasSignature(ledger.Seal, job.region)
 	if isSealed || ledger.Seal.Generation == segment.EndedGeneration {
-		expected = expected.GetUnion(ledger.Seal.GetRegionChunks(job.region))
+		expected = expected.GetUnion(ledger.Seal.GetRegionChunks(job.region).GetDifference(ledger.Seal.GetRegionChunks(segment.GetParkedName(job.region))))
 	}
 	missingCount := expected.GetDifference(meeting.chunks).GetDifference(meeting.tombstone.Chunks).GetCounterCount()
 	undeleted := meeting.chunks.GetUnion(expected).GetUnion(ledger.Seal.Chunks).GetDifference(meeting.tombstone.Chunks)
@@ -231,6 +231,8 @@ func (job *directoryCopy) checkMeeting(id segment.MeetingID) {
 		job.verdict.AddProblem(Unverified, "the copy of meeting %s %s; repeat the command once this server has caught up, or use another server of region %s",
 			name, controlProblem, job.region)
 	case meeting.tombstone.Scope == segment.ListedChunks && len(undeleted) == 0:
+		return
+	case ledger.Seal.HasRegion(segment.GetParkedName(job.region)) && !hasMedia(meeting.chunks): // The home region's backup has the meeting.
 		return
 	case !isSealed && hasRun:
 		job.verdict.AddProblem(Unverified, "region %s had not sealed meeting %s at the time of the backup, and can have saved more since", job.region, name)

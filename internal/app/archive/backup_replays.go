@@ -85,6 +85,13 @@ func (job *directoryCopy) checkReplay(state control.MeetingState) {
 
 // waitForReplays waits until ctx ends for the data directory files to have each published replay, which its server can still be copying.
 func waitForReplays(ctx context.Context, files fs.FS) {
+	for isWaiting := true; isWaiting && lacksReplay(files); {
+		isWaiting = timeutil.SleepUnlessDone(ctx, sealPollInterval)
+	}
+}
+
+// lacksReplay reports whether the data directory files lacks a replay that its installation's log has published.
+func lacksReplay(files fs.FS) bool {
 	isPending := func(state control.MeetingState) bool {
 		if !state.Replay.IsPublished() || state.IsDeleted || IsMeetingDeleted(files, state.Name) {
 			return false
@@ -92,10 +99,7 @@ func waitForReplays(ctx context.Context, files fs.FS) {
 		_, err := fs.Stat(files, path.Join(ReplayDirectoryName, GetReplayName(state.Replay)))
 		return err != nil
 	}
-	for isWaiting := true; isWaiting; isWaiting = timeutil.SleepUnlessDone(ctx, sealPollInterval) {
-		data, _ := fs.ReadFile(files, control.InstallationFileName) // CopyDirectory reports a failure.
-		if installation, _ := control.ParseFile(data); !slices.ContainsFunc(installation.GetSchedule().Meetings, isPending) {
-			return
-		}
-	}
+	data, _ := fs.ReadFile(files, control.InstallationFileName) // The callers check that log by itself.
+	installation, _ := control.ParseFile(data)
+	return slices.ContainsFunc(installation.GetSchedule().Meetings, isPending)
 }

@@ -14,6 +14,7 @@ import (
 	"example.com/meshrelay/internal/base/clock/timeutil"
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/deployment"
+	"example.com/meshrelay/internal/recording/segment"
 )
 
 const (
@@ -32,6 +33,8 @@ type controlListing struct {
 	Meeting string `json:"meeting"`
 	// Digests has, by file name, a value that is equal for equal entries.
 	Digests map[string]control.EntryID `json:"digests"`
+	// Tombstones is that of holdings. Only a server of the home region sets it.
+	Tombstones map[segment.MeetingID][]byte `json:"tombstones,omitempty"`
 }
 
 // readEarlierLogs returns the intact entries of each log but the current meeting's, and the listing of the whole ones.
@@ -71,6 +74,9 @@ func (refiller *Refiller) ServeControlLogs(writer http.ResponseWriter, request *
 	name := request.PathValue("name")
 	if name == "" {
 		_, listing := refiller.readEarlierLogs()
+		if refiller.Deployment.Regions[refiller.ID.Region].Name == refiller.HomeRegion {
+			listing.Tombstones = readMeetingFiles(refiller.Files, segment.TombstoneFile)
+		}
 		httpapi.WriteJSON(writer, listing)
 		return nil
 	}
@@ -160,6 +166,7 @@ func (refiller *Refiller) mergeControlLogs(ctx context.Context, region int) erro
 	haveAllAnswered := isOwnRegion && err == nil
 	for _, listing := range listings {
 		maps.Copy(names, listing.Digests)
+		refiller.mergeTombstones(listing.Tombstones)
 	}
 	files, own := refiller.readEarlierLogs()
 	for name := range names {

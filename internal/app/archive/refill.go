@@ -76,6 +76,8 @@ type Refiller struct {
 	OpenLocalDirectory func(server string) fs.FS
 	// DamagedLogCount counts the logs of earlier meetings that were found damaged or removed. It may be nil.
 	DamagedLogCount *atomic.Uint64
+	// HomeRegion names the region of the last parking, and ParkingRegion that of a parking in progress. Each may be empty.
+	HomeRegion, ParkingRegion string
 	// isLogWhole has, by file name, the result of the previous pass of RefillControlLogs.
 	isLogWhole map[string]bool
 }
@@ -104,7 +106,7 @@ func (refiller *Refiller) Run(ctx context.Context) {
 			timeutil.SleepUnlessDone(ctx, refillPollInterval)
 			continue
 		}
-		err = refiller.copySegments(ctx, task)
+		err = refiller.copySegments(ctx, refiller.getRegionServers()[task.Sibling].URL, task)
 		if err != nil {
 			retryTimes[task.Sibling] = time.Now().Add(refillRetryDelay)
 		}
@@ -116,9 +118,8 @@ func (refiller *Refiller) Run(ctx context.Context) {
 	}
 }
 
-// copySegments requests one batch of task's segments, and returns once their chunks are durable.
-func (refiller *Refiller) copySegments(ctx context.Context, task store.RefillTask) error {
-	sibling := refiller.getRegionServers()[task.Sibling]
+// copySegments requests one batch of task's segments from serverURL, and returns once their chunks are durable.
+func (refiller *Refiller) copySegments(ctx context.Context, serverURL string, task store.RefillTask) error {
 	token, err := refiller.issueToken()
 	if err != nil {
 		return err
@@ -128,7 +129,7 @@ func (refiller *Refiller) copySegments(ctx context.Context, task store.RefillTas
 	defer cancel()
 	idleTimer := time.AfterFunc(refillIdleTimeout, cancel)
 	defer idleTimer.Stop()
-	source := ServerSource{URL: sibling.URL, Token: token, Client: refiller.Client}
+	source := ServerSource{URL: serverURL, Token: token, Client: refiller.Client}
 	err = source.sendRequest(requestCtx, refillSegmentCount*refillIdleTimeout, http.MethodPost, RefillPath, task,
 		func(response *http.Response) error {
 			var buffer []byte
@@ -245,9 +246,9 @@ func (refiller *Refiller) authenticateSibling(request *http.Request) error {
 	return nil
 }
 
-// ServeSegments is the handler of RefillPath. It admits only the servers of this region.
+// ServeSegments is the handler of RefillPath. It admits only the servers of this region and of ParkingRegion.
 func (refiller *Refiller) ServeSegments(writer http.ResponseWriter, request *http.Request) error {
-	if err := refiller.authenticateSibling(request); err != nil {
+	if err := refiller.authenticateSibling(request); err != nil && !refiller.isFromParkingRegion(request) {
 		return err
 	}
 	var task store.RefillTask

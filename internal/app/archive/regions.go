@@ -33,6 +33,12 @@ func (archive *Archive) GetRegions() (regions []segment.RegionNames) {
 	return regions
 }
 
+// WasParked reports whether region, a result of GetRegions, is parked, or has been since the meeting was over. The home region then
+// has its chunks, commands and text.
+func (archive *Archive) WasParked(region segment.RegionNames) bool {
+	return len(region.Servers) == 0 || archive.seal.HasRegion(segment.GetParkedName(region.Name))
+}
+
 // isAddedAfterMeeting reports whether the region at index has no entry in the meeting's control log, and all its servers
 // but one were listed and have nothing of the meeting.
 func (archive *Archive) isAddedAfterMeeting(index int, region segment.RegionNames) bool {

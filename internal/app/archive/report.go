@@ -135,7 +135,9 @@ func (archive *Archive) buildReport(rule *history.Rule) Report {
 	}
 	absent := archive.getExpectedChunks().GetDifference(archive.visited)
 	unneeded := absent.GetIntersection(archive.extent.GetChunksAfterEnd())
-	if !slices.ContainsFunc(archive.GetRegions(), func(region segment.RegionNames) bool { return !archive.seal.HasRegion(region.Name) }) {
+	if !slices.ContainsFunc(archive.GetRegions(), func(region segment.RegionNames) bool {
+		return !archive.seal.HasRegion(region.Name) && !archive.WasParked(region)
+	}) {
 		unneeded.AddSet(absent.GetDifference(archive.seal.Chunks))
 	}
 	if rule != nil {
@@ -171,7 +173,9 @@ func (archive *Archive) reportRegions(report *Report) {
 			return state.listing.IsRestored && state.listing.Identity.Region == regionIndex
 		}
 		switch {
-		case archive.seal.HasRegion(region.Name):
+		case archive.WasParked(region) && archive.seal.HasRegion(segment.GetRestoredName(region.Name)):
+			report.AddProblem(Unverified, "region %s was restored from a backup before it was parked, and can have saved more after that backup", region.Name)
+		case archive.seal.HasRegion(region.Name), archive.WasParked(region):
 		case archive.hasUnreadableSegments(regionIndex):
 			report.AddProblem(Incomplete, "region %s has segments that none of its sources can read; correct the errors in the warnings", region.Name)
 		case slices.ContainsFunc(archive.sources, isRestored):

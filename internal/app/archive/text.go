@@ -98,7 +98,7 @@ func (archive *Archive) ReadTextRecords(ctx context.Context, verdict *Verdict, v
 	isProved := true
 	for index, region := range archive.GetRegions() {
 		switch {
-		case union.HasSeal(region.Name, archive.seal.Generation):
+		case union.HasSeal(region.Name, archive.seal.Generation), archive.WasParked(region):
 		case !archive.seal.HasRegion(region.Name) || !archive.isTextSealExpected(index): // The former has its own problem.
 			isProved = false
 		case !hasAllButOneServer(read, index, region):

@@ -38,6 +38,7 @@ type Deployment struct {
 	Settings     settings.Settings
 	// RetiredServers has the names of all servers that were retired.
 	RetiredServers []string
+	Parking        Parking
 }
 
 type deploymentFile struct {
@@ -50,12 +51,14 @@ type deploymentFile struct {
 	TokenKeys      []key           `yaml:"token_keys,omitempty" comment:"Public keys that verify tokens, the latest first. meshrelay deployment rotate-key writes them."`
 	Regions        []regionEntry   `yaml:"regions"`
 	RetiredServers []string        `yaml:"retired_servers,omitempty" comment:"Names of retired servers. Speakers ignore an older file that lists one, so no name is used again."`
+	Parking        Parking         `yaml:"parking,omitempty" comment:"meshrelay deployment park and resume write these keys. Do not change them."`
 	Settings       changedSettings `yaml:"settings,omitempty"`
 }
 
 type regionEntry struct {
 	Name           string `yaml:"name"`
 	FallbackRegion string `yaml:"fallback_region,omitempty" comment:"Region on the same continent whose servers are used while none of this one answers."`
+	IsParked       bool   `yaml:"parked,omitempty" comment:"The region has no servers until meshrelay deployment resume."`
 	// ExpectedAttendees is in files of version 1. It is dropped on loading, since the servers count the audience.
 	ExpectedAttendees int           `yaml:"expected_attendees,omitempty"`
 	Servers           []serverEntry `yaml:"servers" comment:"A chunk is saved once two servers of the speaker's region hold it. Three keep saving while one is down."`
@@ -105,7 +108,7 @@ func decodeDeployment(document *strictyaml.Document) (*Deployment, error) {
 	}
 	decoded := &Deployment{Meeting: file.Meeting, Title: file.Title, Settings: settings.Settings(file.Settings)}
 	decoded.LinkURL, decoded.RetiredServers = strings.TrimRight(file.LinkURL, "/"), file.RetiredServers
-	decoded.EmbedOrigins = file.EmbedOrigins
+	decoded.EmbedOrigins, decoded.Parking = file.EmbedOrigins, file.Parking
 	decoded.AuthorityKey = file.AuthorityKey[:]
 	for _, tokenKey := range file.TokenKeys {
 		decoded.TokenKeys = append(decoded.TokenKeys, tokenKey[:])
@@ -143,6 +146,7 @@ func (source *Deployment) Encode() ([]byte, error) {
 func (source *Deployment) convertToFile() *deploymentFile {
 	file := &deploymentFile{fileHeader: fileHeader{FormatVersion}, Meeting: source.Meeting, Title: source.Title, AuthorityKey: key(source.AuthorityKey), Settings: changedSettings(source.Settings)}
 	file.LinkURL, file.EmbedOrigins, file.RetiredServers = source.LinkURL, source.EmbedOrigins, source.RetiredServers
+	file.Parking = source.Parking
 	for _, tokenKey := range source.TokenKeys {
 		file.TokenKeys = append(file.TokenKeys, key(tokenKey))
 	}
@@ -158,7 +162,7 @@ func (source *Deployment) convertToFile() *deploymentFile {
 			}
 			entries = append(entries, entry)
 		}
-		file.Regions = append(file.Regions, regionEntry{Name: region.Name, FallbackRegion: region.FallbackRegion, Servers: entries})
+		file.Regions = append(file.Regions, regionEntry{Name: region.Name, FallbackRegion: region.FallbackRegion, IsParked: region.IsParked() && source.Parking.HomeRegion != "", Servers: entries})
 	}
 	return file
 }
@@ -245,7 +249,7 @@ func (file *deploymentFile) validate() error {
 		if err := cmp.Or(
 			CheckName(keyPath+"name", region.Name),
 			firstUses.checkUnique(keyPath+"name", "region", region.Name),
-			checkCount(keyPath+"servers", len(region.Servers), deployment.MaxServersPerRegion),
+			region.checkServerCount(keyPath, file.Parking),
 		); err != nil {
 			return err
 		}
@@ -266,7 +270,7 @@ func (file *deploymentFile) validate() error {
 			return err
 		}
 	}
-	return cmp.Or(file.resolveFallbackRegions(), file.Settings.validate())
+	return cmp.Or(file.validateParking(), file.resolveFallbackRegions(), file.Settings.validate())
 }
 
 func (entry *serverEntry) validate(keyPath string, firstUses firstUseMap) error {

@@ -45,12 +45,12 @@ func NewClusterForHosts(ctx context.Context, hosts HostList) (*Cluster, error) {
 	serverCounts := make(map[netip.Addr]int)
 	var ordinals []int // The position of each server among those of its host.
 	for _, entry := range hosts.Regions {
-		regionName, hostList, hasHosts := strings.Cut(entry, "=")
-		if !hasHosts {
-			return nil, fmt.Errorf("region is %q, expected REGION=HOST,HOST,HOST", entry)
+		regionName, regionHosts, err := parseRegionHosts(entry)
+		if err != nil {
+			return nil, err
 		}
-		region := RegionSpec{Name: strings.TrimSpace(regionName)}
-		for host := range strings.FieldsFuncSeq(hostList, func(character rune) bool { return strings.ContainsRune(",; ", character) }) {
+		region := RegionSpec{Name: regionName}
+		for _, host := range regionHosts {
 			name, ip, err := resolveHost(ctx, host)
 			if err != nil {
 				return nil, fmt.Errorf("region %s: %w", region.Name, err)
@@ -77,6 +77,15 @@ func NewClusterForHosts(ctx context.Context, hosts HostList) (*Cluster, error) {
 		server.applyHostDefaults(advertised.URL, advertised.IngestAddress.Addr(), ordinals[index])
 	}
 	return cluster, nil
+}
+
+// parseRegionHosts splits an entry of HostList.Regions.
+func parseRegionHosts(entry string) (regionName string, hosts []string, err error) {
+	regionName, hostList, hasHosts := strings.Cut(entry, "=")
+	if !hasHosts {
+		return "", nil, fmt.Errorf("region is %q, expected REGION=HOST,HOST,HOST", entry)
+	}
+	return strings.TrimSpace(regionName), strings.FieldsFunc(hostList, func(character rune) bool { return strings.ContainsRune(",; ", character) }), nil
 }
 
 func (hosts *HostList) checkCellCount() error {

@@ -32,10 +32,22 @@ func OpenDirectory(path string) (*Directory, error) {
 // AddServer writes the files of a new server on host, and adds it to the deployment file. It takes the lowest free ID. The
 // ports come from hosts, whose Meeting and Regions are not used. An empty name selects one that no server has had.
 func (directory *Directory) AddServer(ctx context.Context, regionName, host, name string, hosts HostList) (ClusterServer, error) {
-	regionIndex, err := directory.Deployment.FindRegion(regionName)
+	regionIndex, err := directory.Deployment.FindUnparkedRegion(regionName)
 	if err != nil {
 		return ClusterServer{}, err
 	}
+	added, err := directory.createServer(ctx, regionIndex, host, name, hosts)
+	if err == nil {
+		err = added.createFiles(directory.Path)
+	}
+	if err != nil {
+		return ClusterServer{}, err
+	}
+	return added, directory.WriteDeployment()
+}
+
+// createServer adds a server to directory.Deployment, and writes nothing.
+func (directory *Directory) createServer(ctx context.Context, regionIndex int, host, name string, hosts HostList) (ClusterServer, error) {
 	region := &directory.Deployment.Regions[regionIndex]
 	spec, ordinal, err := directory.assignFreePorts(ctx, host, hosts)
 	if err != nil {
@@ -57,17 +69,15 @@ func (directory *Directory) AddServer(ctx context.Context, regionName, host, nam
 	added := ClusterServer{Server: directory.copySiblingConfig(region), ID: deployment.ServerID{Region: uint8(regionIndex), Index: uint8(index)}}
 	added.Name, added.Secrets = name, auth.GenerateServerKeys(suite.Standard{}, rand.Reader, &region.Servers[index])
 	added.applyHostDefaults(spec.URL, spec.IngestAddress.Addr(), ordinal)
-	if err := directory.Deployment.convertToFile().validate(); err != nil {
-		return ClusterServer{}, err
-	}
-	files, err := added.encodeFiles(directory.Path)
-	if err == nil {
-		err = createFiles(files...)
-	}
+	return added, directory.Deployment.convertToFile().validate()
+}
+
+func (server *ClusterServer) createFiles(directory string) error {
+	files, err := server.encodeFiles(directory)
 	if err != nil {
-		return ClusterServer{}, err
+		return err
 	}
-	return added, directory.WriteDeployment()
+	return createFiles(files...)
 }
 
 func (directory *Directory) isNameUsed(name string) bool {
@@ -102,10 +112,15 @@ func (directory *Directory) assignFreePorts(ctx context.Context, host string, ho
 	}
 }
 
-// copySiblingConfig returns the defaults, with the keys that all servers must share taken from the first server.yaml of region.
+// copySiblingConfig returns the defaults, with the keys that all servers must share taken from the first server.yaml of region,
+// or else of the home region.
 func (directory *Directory) copySiblingConfig(region *deployment.Region) Server {
 	copied := GetServerDefaults()
-	for _, server := range region.ListServers() {
+	servers := region.ListServers()
+	if home, err := directory.Deployment.FindRegion(directory.Deployment.Parking.HomeRegion); err == nil {
+		servers = append(servers, directory.Deployment.Regions[home].ListServers()...)
+	}
+	for _, server := range servers {
 		sibling := GetServerDefaults()
 		if loadFile(GetServerConfigPath(directory.Path, server.Name), &sibling, func() error { return nil }) == nil {
 			copied.StartLive, copied.SubnetMapFile, copied.SignIn = sibling.StartLive, sibling.SubnetMapFile, sibling.SignIn

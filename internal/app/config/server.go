@@ -67,6 +67,8 @@ type LoadedServer struct {
 	Subnets *subnet.Map
 	// StartPolicy comes from the command line, and from no file, so that a forced start does not repeat itself.
 	StartPolicy control.StartPolicy
+	// HasCaughtUpBefore is true if the server has caught up on its data directory at some time. It comes from no configuration file.
+	HasCaughtUpBefore bool
 }
 
 // GetServerDefaults returns the values of the keys that server.yaml omits.
@@ -84,8 +86,7 @@ func GetServerDefaults() Server {
 func LoadServer(path string) (*LoadedServer, error) {
 	loaded := &LoadedServer{Server: GetServerDefaults()}
 	err := loadFile(path, &loaded.Server, func() (err error) {
-		resolvePaths(path, &loaded.DeploymentFile, &loaded.KeyFile, &loaded.DataDirectory, &loaded.TLS.CertificateFile, &loaded.TLS.KeyFile, &loaded.TLS.CAFile)
-		resolvePaths(path, &loaded.SubnetMapFile, &loaded.SignIn.ClientSecretFile, &loaded.SignIn.CAFile, &loaded.SignIn.AuthorityKeyFile, &loaded.SignIn.SpeakersFile)
+		resolvePaths(path, append(loaded.listFilePaths(), &loaded.DataDirectory)...)
 		if loaded.Deployment, err = LoadDeployment(loaded.DeploymentFile); err != nil {
 			return newKeyError("deployment_file", "is unusable: %v", err)
 		}
@@ -122,6 +123,7 @@ func (loaded *LoadedServer) GetDeploymentView() *deployment.Deployment {
 	for index := range view.Regions {
 		view.Regions[index].Servers = slices.Clone(view.Regions[index].Servers)
 	}
+	view.ResumedRegions = loaded.listResumedRegions()
 	for name, override := range loaded.ServerAddresses {
 		if id, isFound := loaded.Deployment.FindServer(name); isFound { // Otherwise it is retired.
 			view.GetServer(id).IngestAddress = override

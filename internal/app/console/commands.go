@@ -126,6 +126,9 @@ func (console *Console) runRequest(ctx context.Context, actor string, request co
 	action := request.Action
 	var id control.EntryID
 	var err error
+	if err := console.CheckParking(action); err != nil {
+		return CommandOutcome{}, err
+	}
 	submitRequest := func() {
 		if action.Kind == control.GoLive && console.isReservedForStart() {
 			err = errStartReserved

@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/meshrelay/internal/app/archive"
 	"example.com/meshrelay/internal/app/branding"
 	"example.com/meshrelay/internal/app/config"
 	"example.com/meshrelay/internal/app/console/statistics"
@@ -98,6 +99,9 @@ type Config struct {
 	ListOtherSubjects func(subject string) []string
 	// Choices is copied between all servers. It may be nil.
 	Choices ChoiceStore
+	// MoveData is that of archive.Refiller, and HasNotedParkedRegions that of store.Store.
+	MoveData              func(ctx context.Context, source deployment.Server) (archive.MoveResult, error)
+	HasNotedParkedRegions func() bool
 	// GetReplayCopy is replay.Library.GetStatus.
 	GetReplayCopy func(state control.ReplayState) replay.CopyStatus
 	// FindReplayFiles is replay.Library.FindFiles.

@@ -16,6 +16,7 @@ import (
 	"example.com/meshrelay/internal/protocol/deployment"
 	"example.com/meshrelay/internal/recording"
 	"example.com/meshrelay/internal/recording/store"
+	"example.com/meshrelay/internal/server/ingest"
 )
 
 const (
@@ -84,19 +85,8 @@ var takeoverProcedure = procedure[struct{}, takeoverState]{"takeover", queryTime
 	state := takeoverState{MayDrain: console.ProcessState.MayDrain(), Holdings: console.Server.GetHoldings()}
 	state.EarlierLogDigests = console.Server.GetEarlierLogDigests()
 	_, state.Text = console.TextStore.GetHoldings()
-	isReopening, status := console.Server.IsReopening(), console.Server.GetIngestStatus()
-	switch health := status.Recording.Health; {
-	case console.isRehearsing():
-		state.Obstacle = rehearsalObstacle
-	case !status.IsReady || status.IsDraining || isReopening:
-		state.Obstacle = "is starting, cut off or draining"
-	case status.Recording.IsStale:
-		state.Obstacle = "has not yet fetched the region's recording"
-	case health == recording.DiskSlow || health == recording.DiskFailing:
-		state.Obstacle = "reports: " + health.String()
-	case status.ControlHealth.IsDiskFailing || status.ControlHealth.IsDamaged:
-		state.Obstacle = "cannot store commands"
-	}
+	var status ingest.Status
+	state.Obstacle, status = console.findObstacle()
 	for _, other := range status.Peers {
 		if !other.IsReachable {
 			state.UnreachableServers = append(state.UnreachableServers, other.ID)
@@ -104,6 +94,24 @@ var takeoverProcedure = procedure[struct{}, takeoverState]{"takeover", queryTime
 	}
 	return state, nil
 }}
+
+// findObstacle returns takeoverState.Obstacle, and the status from which it follows.
+func (console *Console) findObstacle() (obstacle string, status ingest.Status) {
+	isReopening, status := console.Server.IsReopening(), console.Server.GetIngestStatus()
+	switch health := status.Recording.Health; {
+	case console.isRehearsing():
+		obstacle = rehearsalObstacle
+	case !status.IsReady || status.IsDraining || isReopening:
+		obstacle = "is starting, cut off or draining"
+	case status.Recording.IsStale:
+		obstacle = "has not yet fetched the region's recording"
+	case health == recording.DiskSlow || health == recording.DiskFailing:
+		obstacle = "reports: " + health.String()
+	case status.ControlHealth.IsDiskFailing || status.ControlHealth.IsDamaged:
+		obstacle = "cannot store commands"
+	}
+	return obstacle, status
+}
 
 // awaitSiblings repeats checkSiblings while its error is transient. After nil the check stays counted, and the caller subtracts it.
 // Each server announces its check before it asks its siblings, so of two concurrent checks at least one sees the other.

@@ -127,6 +127,9 @@ func (console *Console) buildLiveState() LiveState {
 		state.ListenerCounts.Add(statuses[index].ListenerCounts)
 	}
 	for _, region := range console.Deployment.Regions {
+		if region.IsParked() {
+			continue
+		}
 		entry := RegionState{Sites: []ScopeState{}}
 		var sum, guests statistics.Windows
 		for index, server := range console.peers {

@@ -109,6 +109,9 @@ func (console *Console) checkStart(results []peerResult[occupancy], snapshot *co
 	// Going live takes two disks of a region, so all of its servers but one would know.
 	var hasWholeRegion, hasQuorum bool
 	for index, region := range console.Deployment.Regions {
+		if region.IsParked() {
+			continue
+		}
 		silentCount := len(silentNames[index])
 		isKnown := silentCount < min(region.CountServers(), 2)
 		hasWholeRegion = hasWholeRegion || silentCount == 0 && region.CountServers() > 1

@@ -214,7 +214,9 @@ func (console *Console) listParts(ctx context.Context, targets []*peer) partList
 // collectParts returns the latest readable copy of each Part of period in region, or in all regions if
 // that is empty, and warnings about what may be missing.
 func (console *Console) collectParts(ctx context.Context, period statistics.Period, region string, projection statistics.Projection) (parts []*statistics.Part, warnings []string) {
-	targets := slices.DeleteFunc(slices.Clone(console.peers), func(server *peer) bool { return region != "" && !console.servesRegion(server, region) })
+	targets := slices.DeleteFunc(slices.Clone(console.peers), func(server *peer) bool {
+		return region != "" && !console.servesRegion(server, region) && server.region != console.Deployment.Parking.HomeRegion
+	})
 	listing := console.listParts(ctx, targets)
 	warnings = listing.warnings
 	for key, holder := range listing.lost {
@@ -226,7 +228,9 @@ func (console *Console) collectParts(ctx context.Context, period statistics.Peri
 	var mutex sync.Mutex
 	var fetches sync.WaitGroup
 	for id, versions := range listing.copies {
-		if id.Period != period {
+		header := versions[0].Header
+		// The home region also holds the Parts of the regions that were parked.
+		if id.Period != period || region != "" && console.Deployment.Parking.HomeRegion != "" && header.Region != region {
 			continue
 		}
 		fetches.Go(func() {

@@ -21,7 +21,8 @@ import (
 )
 
 const (
-	peerPathPrefix = "/api/peer/1/"
+	// PeerPathPrefix starts the path of every request between consoles.
+	PeerPathPrefix = "/api/peer/1/"
 	// maxClockDifference bounds the age of a signed request.
 	maxClockDifference = 5 * time.Minute
 	// queryTimeout bounds a request with a small response, which includes TLS on the longest link.
@@ -75,7 +76,7 @@ func (remote procedure[Request, Response]) call(ctx context.Context, console *Co
 	ctx, cancel := context.WithTimeout(ctx, remote.timeout)
 	defer cancel()
 	client := Client{HTTPClient: console.HTTPClient, Token: strings.Join([]string{console.self.Name, timeText, base64.RawURLEncoding.EncodeToString(signature)}, "~")}
-	err = client.exchangeJSON(ctx, http.MethodPost, target.URL+peerPathPrefix+remote.name, bytes.NewReader(body), &response)
+	err = client.exchangeJSON(ctx, http.MethodPost, target.URL+PeerPathPrefix+remote.name, bytes.NewReader(body), &response)
 	if failure, isTransport := errors.AsType[*url.Error](err); isTransport {
 		err = failure.Err // Every report of the error names the server, so its URL adds nothing.
 	}
@@ -104,7 +105,7 @@ func (remote procedure[Request, Response]) callAll(ctx context.Context, console 
 }
 
 func (remote procedure[Request, Response]) mountHandler(console *Console, mux *http.ServeMux) {
-	mux.Handle("POST "+peerPathPrefix+remote.name, httpapi.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) error {
+	mux.Handle("POST "+PeerPathPrefix+remote.name, httpapi.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) error {
 		body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxPeerRequestBytes))
 		if err != nil {
 			return httpapi.NewProblem(http.StatusBadRequest, "read the request body: %v", err)

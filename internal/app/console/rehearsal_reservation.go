@@ -86,6 +86,8 @@ func (console *Console) checkReservation(request reservationRequest) (response r
 	case state.rehearsal != nil:
 	case isStart && state.isStopping:
 		response.Conflict = "a drain is running"
+	case isStart && console.isParking():
+		response.Conflict = parkingConflict
 	case isStart:
 		response.Conflict = console.findRehearsalConflict()
 	case console.Rehearsal == nil:

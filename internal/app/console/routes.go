@@ -65,6 +65,7 @@ func (console *Console) Mount(mux *http.ServeMux) {
 	console.mountMeetingRoutes(mux)
 	console.mountReplayRoutes(mux)
 	console.mountLossRoute(mux)
+	console.mountParkingRoutes(mux)
 	console.mountInterpreterRoutes(mux)
 	mux.Handle("POST /api/rehearsal/join", httpapi.HandlerFunc(console.admitAgent))
 	statusProcedure.mountHandler(console, mux)

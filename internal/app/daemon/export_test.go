@@ -14,7 +14,7 @@ func OpenServer(ctx context.Context, loaded *config.LoadedServer, logger *slog.L
 	if err != nil {
 		return nil, err
 	}
-	return openServer(ctx, serverMode{meeting: loaded, credentials: credentials, processState: &console.ProcessState{}}, logger)
+	return openServer(ctx, serverMode{meeting: loaded, credentials: credentials, processState: &console.ProcessState{}, membership: &membershipKeeper{files: loaded}}, logger)
 }
 
 // SelectDefaultSpoolDirectory is the choice of StartSpeaker without SpeakerOptions.DataDirectory.

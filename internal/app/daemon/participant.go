@@ -82,7 +82,7 @@ func newParticipant(ctx context.Context, participant Participant) (_ *Participan
 			return nil, err
 		}
 	}
-	if participant.Region, err = participant.Deployment.FindRegion(name); err != nil {
+	if participant.Region, err = participant.Deployment.FindUnparkedRegion(name); err != nil {
 		return nil, err
 	}
 	return &participant, nil

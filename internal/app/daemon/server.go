@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/meshrelay/internal/app/archive"
 	"example.com/meshrelay/internal/app/config"
 	"example.com/meshrelay/internal/app/console"
 	"example.com/meshrelay/internal/app/monitor"
@@ -61,6 +62,7 @@ type Server struct {
 	text            serverText
 	handshakeDelays handshakeDelays
 	replays         *replay.Library
+	refiller        *archive.Refiller
 	// getStoredTitle is readStoredTitle with a cache.
 	getStoredTitle func() string
 	overload       *overloadControl
@@ -161,7 +163,7 @@ func (process *Server) openListeners(ctx context.Context) error {
 	if tlsConfig != nil {
 		process.overload.queueHandshakes(tlsConfig)
 	}
-	if err := process.openListener(ctx, process.Config.Listen.HTTP, process.overload.wrapHandler(process.getHandler()), tlsConfig); err != nil || process.Config.Listen.Metrics == "" {
+	if err := process.openListener(ctx, process.Config.Listen.HTTP, process.overload.wrapHandler(process.refuseWritesIfLeaving(process.getHandler())), tlsConfig); err != nil || process.Config.Listen.Metrics == "" {
 		return err
 	}
 	return process.openListener(ctx, process.Config.Listen.Metrics, process.newMetricsMux(), nil)

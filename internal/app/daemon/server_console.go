@@ -37,6 +37,7 @@ func (process *Server) mountConsole() {
 		Choices:           process.getServerOnlyDirectory(),
 		GetReplayCopy:     process.replays.GetStatus,
 		FindReplayFiles:   process.replays.FindFiles,
+		MoveData:          process.refiller.MoveData, HasNotedParkedRegions: process.hasNotedParkedRegions,
 	})
 	process.console.Mount(process.Mux)
 }
@@ -126,6 +127,9 @@ func (process consoleServer) GetAuditLog() (entries []control.Entry) {
 }
 
 func (process consoleServer) SubmitAction(actor string, action control.Action) (id control.EntryID, err error) {
+	if err := process.console.CheckParking(action); err != nil {
+		return id, err
+	}
 	err = control.ErrNotCaughtUp
 	process.IngestHost.Call(func(now clock.Instant) { id, err = process.Machines.Ingest.SubmitAction(now, actor, action) })
 	return id, err

@@ -38,7 +38,8 @@ type serverMode struct {
 	credentials         *serverCredentials
 	// pendingReload is what the files say if configured still has some old keys, and otherwise nil.
 	pendingReload *config.LoadedServer
-	// siblingKeys, siblingText, directoryLock and processState are the same in all modes of a process.
+	// membership, siblingKeys, siblingText, directoryLock and processState are the same in all modes of a process.
+	membership    *membershipKeeper
 	siblingText   *textlog.SiblingHoldings
 	siblingKeys   *siblingKeyWatch
 	directoryLock *native.DirectoryLock
@@ -92,6 +93,7 @@ func (mode serverMode) applyDisabledSites(subnets *subnet.Map) *subnet.Map {
 // getConfig returns the configuration of the machines.
 func (mode serverMode) getConfig() *config.LoadedServer {
 	derived := *mode.meeting
+	derived.HasCaughtUpBefore = hasFile(filepath.Join(derived.DataDirectory, currentMarkerName))
 	if mode.wasCaughtUp {
 		derived.StartPolicy = control.SkipCatchUp
 	} else if mode.handover != nil {
@@ -136,6 +138,14 @@ func runServerModes(ctx context.Context, mode serverMode, options ServerOptions,
 		return err
 	}
 	defer mode.directoryLock.Release()
+	ctx, stopServer := context.WithCancel(ctx)
+	defer stopServer()
+	if mode.membership, loaded = openMembership(loaded, mode.directoryLock, stopServer, logger.With("server", loaded.Name)); ctx.Err() != nil {
+		return nil
+	}
+	fileReloads := options.Reloads
+	mode.configured, options.Reloads = loaded, mode.membership.reloads
+	defer startTask(ctx, func(ctx context.Context) { mode.membership.forwardReloads(ctx, fileReloads) })()
 	certificateOrders, err := startACME(ctx, loaded, mode.directoryLock, logger.With("server", loaded.Name))
 	defer certificateOrders.stop()
 	if err != nil || ctx.Err() != nil {
@@ -191,7 +201,7 @@ func runServerMode(ctx context.Context, mode serverMode, options ServerOptions, 
 	next = serverMode{
 		configured: mode.configured, credentials: mode.credentials, directoryLock: mode.directoryLock, processState: mode.processState,
 		identity: mode.identity, selection: mode.selection, handover: mode.handover, recordingHandover: mode.recordingHandover,
-		pendingReload: mode.pendingReload, siblingKeys: mode.siblingKeys, siblingText: mode.siblingText,
+		pendingReload: mode.pendingReload, siblingKeys: mode.siblingKeys, siblingText: mode.siblingText, membership: mode.membership,
 	}
 	process, err := openServer(ctx, mode, logger)
 	if err != nil {
@@ -216,6 +226,7 @@ func runServerMode(ctx context.Context, mode serverMode, options ServerOptions, 
 	tasks.Go(func() { process.runSyntheticSpeakers(serveCtx) })
 	tasks.Go(func() { process.maintainRunningKeys(serveCtx) })
 	tasks.Go(func() { process.maintainDiskMarker(serveCtx) })
+	tasks.Go(func() { process.pollMembership(serveCtx) })
 	tasks.Go(func() {
 		next = process.awaitNextMode(serveCtx, next, options.Reloads)
 		stopServing()

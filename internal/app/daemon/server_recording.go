@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net/http"
 	"os"
+	"path/filepath"
 
 	"example.com/meshrelay/internal/app/archive"
 	"example.com/meshrelay/internal/app/eventtext/textlog"
@@ -23,6 +24,9 @@ func (process *Server) mountRecordingRoutes(ctx context.Context) {
 	files, recordingStore, identity := os.DirFS(loaded.DataDirectory), process.Machines.Ingest.GetRecordingStore(), process.mode.identity
 	if process.mode.rehearsal == nil {
 		recordingStore.AcceptHandover(process.mode.recordingHandover) // The host has not started yet.
+	}
+	if loaded.IsLeaving() {
+		recordingStore.RefuseSpeakers()
 	}
 	process.Mux.Handle("GET "+archive.IdentityPath, archive.NewIdentityHandler(identity, func(meeting string) (chunks ranges.Set) {
 		process.IngestHost.Call(func(clock.Instant) {
@@ -53,7 +57,10 @@ func (process *Server) mountRecordingRoutes(ctx context.Context) {
 		StoreControlLog: process.storeEarlierLog, DamagedLogCount: &process.damagedLogCount,
 		GetTextSubmissions: func() textlog.Holdings { return process.text.store.GetSubmissions() },
 		MeetingFiles:       os.DirFS(process.mode.meeting.DataDirectory), SaveReport: func() { process.console.SaveReport() },
+		HomeRegion: loaded.Deployment.Parking.HomeRegion, ParkingRegion: loaded.Deployment.Parking.TargetRegion,
 	}
+	process.refiller = refiller
+	process.Mux.Handle("GET "+archive.MovedDataPath, httpapi.HandlerFunc(refiller.ServeMovedData))
 	process.Mux.Handle("GET "+archive.ControlRefillPath+"{name...}", httpapi.HandlerFunc(refiller.ServeControlLogs))
 	process.AddCleanup(startTask(ctx, refiller.RefillControlLogs))
 	process.Mux.Handle("POST "+archive.RefillPath, httpapi.HandlerFunc(refiller.ServeSegments))
@@ -67,6 +74,10 @@ func (process *Server) storeEarlierLog(name string, file control.File) error {
 	snapshot := process.GetIngestStatus().Control
 	if snapshot == nil {
 		return control.ErrNotCaughtUp
+	}
+	data, _ := os.ReadFile(filepath.Join(process.Config.DataDirectory, name)) // An absent or damaged file is replaced.
+	if stored, err := control.ParseFile(data); err == nil {
+		file = control.MergeFiles(stored, file) // A refill and a parking can each have read it before the other's write.
 	}
 	snapshot.Erasures.RedactEntries(file.Entries)
 	return process.replaceDataFile(name, control.EncodeFile(file))

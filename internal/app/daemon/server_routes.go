@@ -34,6 +34,7 @@ func (process *Server) mountRoutes(ctx context.Context) error {
 	process.mountReplays()
 	process.mountConsole()
 	process.mountDeploymentRoute()
+	process.mode.membership.mountRoutes(process.Mux)
 	return nil
 }
 

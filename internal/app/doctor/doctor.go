@@ -80,7 +80,7 @@ func RunChecks(ctx context.Context, checkConfig Config) ([]Finding, error) {
 		}
 	}
 	if len(servers) == 0 {
-		_, err := checkConfig.Deployment.FindRegion(checkConfig.Region)
+		_, err := checkConfig.Deployment.FindUnparkedRegion(checkConfig.Region)
 		return nil, err
 	}
 	var findings []Finding

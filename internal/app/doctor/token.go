@@ -91,7 +91,7 @@ func checkToken(current *config.Deployment, token string, serverTime time.Time, 
 	const retryRemedy = "Run this check again when a server answers."
 	claims, err := auth.VerifyToken(suite.Standard{}, auth.SelectTokenKeys(&current.Deployment, token), token, serverTime)
 	if err == nil && claims.Region != "" && claims.Role != auth.Operator {
-		_, err = current.FindRegion(claims.Region)
+		_, err = current.FindUnparkedRegion(claims.Region)
 	}
 	if err != nil {
 		return newFinding(Failed, "token", newLinkRemedy, "%v", err)

@@ -8,6 +8,7 @@ import (
 
 	"example.com/meshrelay/internal/app/archive"
 	"example.com/meshrelay/internal/protocol/control"
+	"example.com/meshrelay/internal/protocol/deployment"
 	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/recording/history"
 	"example.com/meshrelay/internal/recording/ranges"
@@ -51,6 +52,10 @@ func readControlLog(ctx context.Context, recording *archive.Archive, collector *
 		}
 	}
 	for index, region := range regions {
+		if recording.WasParked(region) { // Its commands are in the home region's logs.
+			log.IsRead[index] = slices.Repeat([]bool{true}, deployment.MaxServersPerRegion)
+			continue
+		}
 		// A retired server's commands are in the others' logs, but a region of which no log was read stays missing.
 		hasLog := slices.Contains(log.IsRead[index], true)
 		for server, name := range region.Servers {

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"net/http"
+	"slices"
 	"time"
 
 	"example.com/meshrelay/internal/app/branding"
@@ -92,6 +93,7 @@ func newMeetingResponse(current *config.Deployment, claims auth.Claims, serverTi
 			response.Regions[index].FallbackServerURLs = response.Regions[fallback].ServerURLs
 		}
 	}
+	response.Regions = slices.DeleteFunc(response.Regions, func(region regionResponse) bool { return len(region.ServerURLs) == 0 }) // These are parked.
 	if claims.Role.CanPublish() {
 		response.ClockMs = time.Now().UnixMilli()
 		response.Bitrates = map[string]int{

@@ -31,7 +31,7 @@ func (site *serverSite) servePeer(writer http.ResponseWriter, request *http.Requ
 	if err != nil {
 		return err
 	}
-	index, err := site.Deployment.FindRegion(request.URL.Query().Get("region"))
+	index, err := site.Deployment.FindUnparkedRegion(request.URL.Query().Get("region"))
 	if err != nil {
 		return httpapi.NewProblem(http.StatusBadRequest, "%v", err)
 	}

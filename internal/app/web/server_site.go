@@ -155,6 +155,11 @@ func (site *serverSite) serveMeeting(writer http.ResponseWriter, request *http.R
 	if response.Region, err = site.findRegionName(request, claims); err != nil {
 		return err
 	}
+	// An attendee needs no region for the replay, and the team none for the console.
+	needsRegion := claims.Role.CanPublish() || claims.Role == auth.Attendee && !response.HasEnded
+	if _, err := site.Deployment.FindUnparkedRegion(response.Region); err != nil && response.Region != "" && needsRegion {
+		return &httpapi.Problem{Status: http.StatusServiceUnavailable, Detail: err.Error(), RetryAfter: parkedRegionRetryDelay}
+	}
 	if snapshot := site.GetControl(); snapshot != nil && response.Region != "" {
 		if err := snapshot.Rebroadcast.CheckRegion(&claims, response.Region); err != nil {
 			response.Refusal = cmp.Or(response.Refusal, err.Error())
@@ -163,6 +168,9 @@ func (site *serverSite) serveMeeting(writer http.ResponseWriter, request *http.R
 	httpapi.WriteJSON(writer, response)
 	return nil
 }
+
+// parkedRegionRetryDelay is the interval at which a page of a parked region asks whether that was resumed.
+const parkedRegionRetryDelay = 30 * time.Second
 
 // describeBranding omits the waiting image unless isWaiting, so that no page downloads it beside the meeting's media.
 func (site *serverSite) describeBranding(meeting string, isWaiting bool) (description branding.Description) {

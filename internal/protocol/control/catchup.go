@@ -95,8 +95,8 @@ func (replica *Replica) updateCatchUp(now clock.Instant) {
 func hasVouched(other *peer) bool { return other != nil && other.matchedFlags&currentFlag != 0 }
 
 // hasProof reports whether the merged logs must contain every durable command, given that at most one disk of each region
-// is old, empty or damaged. They do if they include a current server, a whole region of several servers, or all servers. Continuous
-// and caught-up replicas do not depend on their disks, so all but one of a region suffice.
+// is old, empty or damaged. They do if they include a current server, a whole region of several servers that was not resumed, or all
+// servers. Continuous and caught-up replicas do not depend on their disks, so all but one of a region suffice.
 func (replica *Replica) hasProof(now clock.Instant) bool {
 	isWhole := func(group []*peer) bool {
 		damagedCount := 0
@@ -119,8 +119,12 @@ func (replica *Replica) hasProof(now clock.Instant) bool {
 		}
 		return count > len(region)-getQuorum(len(region))
 	}
-	return slices.ContainsFunc(replica.peers, hasVouched) || slices.ContainsFunc(replica.peersByID, isContinuous) || isWhole(slices.Concat(replica.peersByID...)) ||
-		slices.ContainsFunc(replica.peersByID, func(region []*peer) bool { return len(region) > 1 && isWhole(region) })
+	for index, region := range replica.peersByID {
+		if len(region) > 1 && isWhole(region) && !slices.Contains(replica.config.Deployment.ResumedRegions, index) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(replica.peers, hasVouched) || slices.ContainsFunc(replica.peersByID, isContinuous) || isWhole(slices.Concat(replica.peersByID...))
 }
 
 // forceStart puts the entries at hand into effect. A missing command may have taken a speaker off air, so all go backstage.

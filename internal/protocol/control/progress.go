@@ -175,7 +175,7 @@ func (replica *Replica) GetOutcome(id EntryID) (outcome Outcome, isKnown bool) {
 		entry := log.entries[log.indexes[id]]
 		outcome = Outcome{Entry: *entry, IsInEffect: log.isInEffect(entry)}
 		for region, servers := range log.remote {
-			if !log.acknowledged[region].hasEntry(entry) {
+			if len(servers) > 0 && !log.acknowledged[region].hasEntry(entry) {
 				outcome.LackingRegions = append(outcome.LackingRegions, uint8(region))
 			}
 			for index, server := range servers {

@@ -43,6 +43,9 @@ type Region struct {
 	FallbackRegion string
 }
 
+// IsParked reports whether the region has no servers, since another holds its data. It keeps its index.
+func (region *Region) IsParked() bool { return len(region.Servers) == 0 }
+
 // IterateServers yields the index and the value of each server that is not vacant.
 func (region *Region) IterateServers() iter.Seq2[int, *Server] {
 	return func(yield func(int, *Server) bool) {
@@ -81,6 +84,8 @@ type Deployment struct {
 	// DeferredTokenKeys is set in a rehearsal. It verifies the meeting's tokens, whose holders get no answer and so keep dialing.
 	DeferredTokenKeys []ed25519.PublicKey
 	Regions           []Region
+	// ResumedRegions has the indexes of the regions whose disks can all be newer than a complete command. Only a server's own view sets it.
+	ResumedRegions []int
 }
 
 // GetTokenKeys returns the keys that verify tokens, the latest first.

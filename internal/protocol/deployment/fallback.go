@@ -13,10 +13,13 @@ const FirstFallbackIndex = MaxServersPerRegion
 // IsFallbackServer reports whether an index in the result of GetAttendeeRegion is that of a server of the fallback region.
 func IsFallbackServer(index uint8) bool { return index >= FirstFallbackIndex }
 
-// FindFallbackRegion returns the index of the fallback region of region.
+// FindFallbackRegion returns the index of the fallback region of region. A parked region neither has nor is one.
 func (deployment *Deployment) FindFallbackRegion(region int) (fallback int, isFound bool) {
+	if deployment.Regions[region].IsParked() {
+		return -1, false
+	}
 	name := deployment.Regions[region].FallbackRegion
-	fallback = slices.IndexFunc(deployment.Regions, func(other Region) bool { return name != "" && other.Name == name })
+	fallback = slices.IndexFunc(deployment.Regions, func(other Region) bool { return name != "" && other.Name == name && !other.IsParked() })
 	return fallback, fallback >= 0
 }
 

@@ -24,6 +24,10 @@ func GetSignerID(name string) SignerID { return SignerID(crc32.ChecksumIEEE([]by
 // servers hold, and not those that the restore can have lost.
 func GetRestoredName(region string) string { return region + "/restored" }
 
+// GetParkedName returns the name under which the home region notes that region was parked. As a signer it states that the home region
+// holds all that region had of the meeting. As an origin it has the chunks that region no longer holds.
+func GetParkedName(region string) string { return region + "/parked" }
+
 // Seal states what the regions have recorded of a meeting. The servers of all regions merge their copies, so it outlives
 // the disks of any one region.
 type Seal struct {

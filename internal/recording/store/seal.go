@@ -91,6 +91,7 @@ func (store *Store) updateSeal(now clock.Instant, log *meetingLog) {
 		}
 	}
 	log.mergeSeal(own)
+	log.mergeSeal(store.getParkingNotes(log))
 }
 
 // selectSigners returns the region if the seal of log lists every chunk that was saved before savedTime, and otherwise at most

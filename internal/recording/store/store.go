@@ -127,6 +127,8 @@ type Store struct {
 	repeatedSealIndex int
 	// handover waits for the end of the recovery.
 	handover *Handover
+	// refusesSpeakers is set by RefuseSpeakers.
+	refusesSpeakers bool
 	// isListed is true once the file names are known, and isRecovered once their chunks are.
 	isListed, isRecovered, isReading bool
 	// reconcileAfter is the earliest start of a reconciliation that ends the stale state.
@@ -198,6 +200,9 @@ func (store *Store) AddChunk(now clock.Instant, chunk media.Chunk) {
 // HandleSpeakerMessage processes a message of the authenticated speaker's Spool. It returns the
 // reply for the same session, or nil. The reply is valid until the next call of the store.
 func (store *Store) HandleSpeakerMessage(now clock.Instant, speaker media.SpeakerID, message []byte) []byte {
+	if store.refusesSpeakers {
+		return nil
+	}
 	parsed, _ := protocol.ParseMessage(message)
 	switch request := parsed.(type) {
 	case protocol.Poll:

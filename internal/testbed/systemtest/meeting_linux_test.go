@@ -17,11 +17,13 @@ type meeting struct {
 	attendeeCount int
 	// name is the meeting of new links, or empty for that of the deployment file.
 	name string
+	// region is that of new links, or empty for none.
+	region string
 }
 
 func (meeting *meeting) issueLink(tb testing.TB, role, subject string) string {
 	tb.Helper()
-	return issueLink(tb, meeting.directory, role, subject, "--meeting="+meeting.name)
+	return issueLink(tb, meeting.directory, role, subject, "--meeting="+meeting.name, "--region="+meeting.region)
 }
 
 // initMeeting runs init with arguments, and makes the meeting live from the start.

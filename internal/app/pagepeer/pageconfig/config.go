@@ -37,8 +37,8 @@ func Parse(text string) (*Config, error) {
 	if uint(config.Region) >= uint(len(config.Regions)) {
 		return nil, fmt.Errorf("parse page configuration: region is %d, expected below %d", config.Region, len(config.Regions))
 	}
-	for _, region := range config.Regions {
-		if count := len(region.Servers); region.CountServers() == 0 || count > deployment.MaxServersPerRegion {
+	for index, region := range config.Regions {
+		if count := len(region.Servers); region.CountServers() == 0 && (index == config.Region || !region.IsParked()) || count > deployment.MaxServersPerRegion {
 			return nil, fmt.Errorf("parse page configuration: server count is %d, expected 1 to %d", count, deployment.MaxServersPerRegion)
 		}
 		for _, server := range region.IterateServers() {

@@ -121,7 +121,7 @@ func (issuer *Issuer) signInvitation(invitation *Invitation, index int) error {
 			return err
 		}
 	}
-	servers := issuer.Deployment.Regions[regionIndex].ListServers()
+	servers := issuer.Deployment.ListLinkServers(regionIndex)
 	invitation.Link = config.FormatLink(cmp.Or(issuer.Deployment.LinkURL, servers[index%len(servers)].URL), token)
 	return nil
 }

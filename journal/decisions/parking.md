@@ -1,0 +1,63 @@
+# Parking a deployment between meetings
+
+## Problem
+
+A quarterly meeting left 18 servers idle for 89 days. Deleting them lost each region's recordings and reports, since only that region holds them.
+`retire-server` refuses a region's last server, and removing a region from the file renumbers the others and makes every export incomplete.
+
+## What has to move
+
+Reading the replication of each stored kind showed that most are on every server already: text, branding, replays, sharing choices, seals and the current control logs.
+Only segments, reports, the logs of earlier meetings and some deletions are regional.
+
+| Option | Result |
+| --- | --- |
+| Back up each region into a subdirectory of the home servers | Not built. Deletion, erasure, retention, scrub, refill, backup and export would each need a second code path. |
+| Merge backups with `recording restore` | Not built. It needs a shell on every host and stopped servers, and it marks the region as restored. |
+| Home servers import into their own stores, by the refill and the copy of reports that siblings use | Chosen. Moved data is then ordinary data of the home region, so no later operation knows of parking. |
+
+Each home server compares its own disk with each leaving server. They do so in turn, so that the later ones can get segments from their sibling.
+
+## How servers learn of the change
+
+A new host must join with no further command, so the home servers must learn its key without a copied file. `/etc` is read-only for them.
+
+| Option | Result |
+| --- | --- |
+| Entries in the installation's log | Not built. An entry is one datagram, the replica is built from the very list that it would change, and an operator's link could add a server. |
+| `deployment.yaml` with a generation, signed with the authority key, in the data directory | Chosen. It enters as a reload, so the rolling reopening applies. Servers ask each other for it, which covers an old or empty disk. |
+
+The commands keep no state but the operator's `deployment.yaml`. Each step writes it first, and then waits until the servers run it:
+
+1. `target_region` is set. The other regions reopen with speakers' acknowledgments and HTTP writes refused, so a comparison made now stays true. This is configuration and not a flag
+   in memory, so no request is in flight across the change, and a restart keeps it.
+2. The data is copied and compared. It only adds, so `--cancel` needs no cleanup.
+3. One write of the file removes the servers. That is the point of no return.
+
+A parked region keeps its index and has no servers, so the region numbers in logs and histories stay valid.
+
+## What a resumed region would have broken
+
+All four were found by reading, before the first run.
+
+| Hazard | Answer |
+| --- | --- |
+| Three empty disks are "a whole region", so they would catch up among themselves while the home region is down, without any revocation, end or deletion. | After a parking, another region's disks are a proof only for its own servers, and only once those have caught up. The cost: without the home region, each other region starts from its own disks only. |
+| An export expects each region's control log and seals, and would withhold earlier meetings. | While a region is parked, the home region adds the signer `REGION/parked` to each meeting that is over. A meeting that resumes voids it with the other signers. Copying the logs back was rejected: it hides the loss of a region's disks. |
+| A backup expects the chunks that the seal attributes to its region. | The origin `REGION/parked` lists those that have left. |
+| A speaker could resend a deleted meeting to a region that has no tombstone. | Servers take the home region's tombstones with its control logs. |
+
+## What failed
+
+The first cloud-init files embedded every relative path of `server.yaml`. The default of `sign_in.authority_key_file` is one, so each host would have got the authority key.
+It showed only because the test of a first deployment had no `speakers.csv`. Those files now need an issuer, and a test lists the paths.
+
+`check` at first passed a deployment whose ACME certificates lacked the shared name, because the hosts behind that name had booted 3 s after the others.
+A run of all three commands against Pebble showed that. It now reads each server's certificate, and waits for the next order.
+
+## Limits
+
+- A region that was restored before it was parked leaves its meetings of that time unverified, even if it had sealed them.
+- A region that had lost its control log of a meeting counts as read once it is parked. The speakers' marks still apply.
+- A disk from before the parking runs as a partitioned region until it reaches a home server.
+- No host has run the script of a cloud-init file. The schema of cloud-init 22.4.2 accepts the file, and its decoder returns the keys. The tests unpack the files and start the server on them.

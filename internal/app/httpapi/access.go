@@ -57,8 +57,8 @@ func CheckMeeting(claims auth.Claims, meeting string) error {
 	return nil
 }
 
-// CheckRevocation refuses a person whom a producer has removed, a revoked operator or relay, and a producer or sign-in whose meeting has long
-// ended. It returns ErrUnavailable if snapshot is nil.
+// CheckRevocation refuses a person whom a producer has removed, a revoked operator or relay, a producer or sign-in whose meeting has long
+// ended, and a link for another region than those of a rebroadcast. It returns ErrUnavailable if snapshot is nil.
 func CheckRevocation(claims auth.Claims, snapshot *control.Snapshot) error {
 	switch {
 	case snapshot == nil:
@@ -71,6 +71,9 @@ func CheckRevocation(claims auth.Claims, snapshot *control.Snapshot) error {
 		return NewProblem(http.StatusUnauthorized, "%v: its meeting has ended; sign in again", auth.ErrExpired)
 	case isProducerExpired(claims, snapshot):
 		return NewProblem(http.StatusUnauthorized, "%v: its meeting ended more than %.0f days ago", auth.ErrExpired, producerGraceDuration.Hours()/24)
+	}
+	if err := snapshot.Rebroadcast.CheckRegion(&claims, ""); err != nil {
+		return NewProblem(http.StatusForbidden, "%v", err)
 	}
 	return nil
 }

@@ -6,13 +6,14 @@ import (
 
 	"example.com/meshrelay/internal/app/replay"
 	"example.com/meshrelay/internal/protocol/auth"
+	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/media"
 )
 
 const (
 	// Subject and speakerID are those of the speaker with the picture and the original sound. They have the form of a guest's,
 	// whose token a server may sign.
-	Subject   = auth.GuestSubjectPrefix + "rebroadcast"
+	Subject   = control.RebroadcastSubject
 	speakerID = auth.FirstGuestSpeakerID
 )
 

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -8,6 +9,9 @@ import (
 
 	"example.com/meshrelay/internal/protocol/auth"
 )
+
+// RebroadcastSubject is that of the speaker with a rebroadcast's picture and original sound. A hyphen and a tag follow it for a language.
+const RebroadcastSubject = auth.GuestSubjectPrefix + "rebroadcast"
 
 // Rebroadcast is what makes a meeting play the replay of another. It is the zero value for an ordinary meeting.
 type Rebroadcast struct {
@@ -42,12 +46,13 @@ func (rebroadcast Rebroadcast) ListRegions() []string { return strings.Fields(re
 
 // HasRegion reports whether the attendees of the region with name are admitted. It is true for an ordinary meeting.
 func (rebroadcast Rebroadcast) HasRegion(name string) bool {
-	return rebroadcast.regions == "" || slices.Contains(rebroadcast.ListRegions(), name)
+	return rebroadcast.regions == "" || slices.ContainsFunc(rebroadcast.ListRegions(), func(chosen string) bool { return strings.EqualFold(chosen, name) })
 }
 
-// CheckRegion returns why the holder of claims may not watch in the region with name.
+// CheckRegion returns why the holder of claims may not watch. The region with name, which is empty if it is unknown, counts
+// only if claims have none.
 func (rebroadcast Rebroadcast) CheckRegion(claims *auth.Claims, name string) error {
-	if claims.Role != auth.Attendee || rebroadcast.HasRegion(name) {
+	if name = cmp.Or(claims.Region, name); claims.Role != auth.Attendee || name == "" || rebroadcast.HasRegion(name) {
 		return nil
 	}
 	return fmt.Errorf("this rebroadcast is only for %s, and your region is %s", strings.Join(rebroadcast.ListRegions(), ", "), name)
@@ -106,6 +111,12 @@ func (snapshot *Snapshot) IsRebroadcast() bool { return snapshot.Rebroadcast.Sou
 // They keep that role in it.
 func (snapshot *Snapshot) IsSourceTeam(claims *auth.Claims) bool {
 	return snapshot != nil && snapshot.IsRebroadcast() && claims.Meeting == snapshot.Rebroadcast.Source && (claims.Role == auth.Producer || claims.Role == auth.Moderator)
+}
+
+// hasMutedOriginal reports whether subject is a language of a rebroadcast whose original is muted. Its file contains that sound.
+func (snapshot *Snapshot) hasMutedOriginal(subject string) bool {
+	return strings.HasPrefix(subject, RebroadcastSubject+"-") && snapshot.HasSpeakerCommand(RebroadcastSubject) &&
+		snapshot.getStageState(person{subject: RebroadcastSubject}).isMuted
 }
 
 // applyRebroadcast applies the source's withdrawal and removals to the current meeting, so that each server enforces them as

@@ -60,3 +60,37 @@ func TestOnlyTheSourcesProducersAndModeratorsKeepTheirRole(t *testing.T) {
 		}
 	}
 }
+
+// A language's file contains the original sound.
+func TestRebroadcastsLanguagesAreMutedWithItsOriginal(t *testing.T) {
+	const language, interpreter = RebroadcastSubject + "-es", "ines"
+	for name, test := range map[string]struct {
+		actions []Action
+		isMuted bool
+	}{
+		"on stage":          {nil, false},
+		"muted":             {[]Action{{Kind: MuteSpeaker, Subject: RebroadcastSubject}}, true},
+		"backstage":         {[]Action{{Kind: MoveBackstage, Subject: RebroadcastSubject}}, true},
+		"removed":           {[]Action{{Kind: RevokeSubject, Text: RebroadcastSubject}}, true},
+		"unmuted":           {[]Action{{Kind: MuteSpeaker, Subject: RebroadcastSubject}, {Kind: UnmuteSpeaker, Subject: RebroadcastSubject}}, false},
+		"the language only": {[]Action{{Kind: MuteSpeaker, Subject: language}, {Kind: UnmuteSpeaker, Subject: RebroadcastSubject}}, true},
+	} {
+		staging := []Action{{Kind: MoveOnStage, Subject: RebroadcastSubject}, {Kind: MoveOnStage, Subject: language}, {Kind: MoveOnStage, Subject: interpreter}}
+		snapshot := NewSnapshot("again", false, append(staging, test.actions...)...)
+		if actual, other := snapshot.GetPerson(language), snapshot.GetPerson(interpreter); actual.IsMuted != test.isMuted || !actual.IsOnStage || other.IsMuted {
+			t.Errorf("%s: the states are %+v and %+v, expected IsMuted %v and false, on stage", name, actual, other, test.isMuted)
+		}
+	}
+}
+
+func TestLinksRegionDecidesTheAdmissionToARebroadcast(t *testing.T) {
+	rebroadcast := Rebroadcast{Source: "q1", regions: "asia"}
+	for _, test := range []struct {
+		linkRegion, region string
+		isAdmitted         bool
+	}{{"", "asia", true}, {"", "eu", false}, {"", "", true}, {"eu", "asia", false}, {"eu", "", false}, {"Asia", "eu", true}} {
+		if err := rebroadcast.CheckRegion(&auth.Claims{Role: auth.Attendee, Region: test.linkRegion}, test.region); (err == nil) != test.isAdmitted {
+			t.Errorf("CheckRegion returned %v for %+v", err, test)
+		}
+	}
+}

@@ -212,6 +212,7 @@ func (snapshot *Snapshot) getStageState(target person) stageState {
 		return stageState{isMuted: true}
 	}
 	if state, isKnown := snapshot.stageStates[target]; isKnown {
+		state.isMuted = state.isMuted || snapshot.hasMutedOriginal(target.subject)
 		return state
 	}
 	return stageState{isOnStage: snapshot.startsLive, isMuted: !snapshot.startsLive}

@@ -248,6 +248,11 @@ func TestRebroadcastStartsByItselfKeepsItsPositionAndYieldsToAMeeting(t *testing
 			return status.State == attendee.Refused && strings.Contains(status.Refusal, fragment)
 		})
 	}
+	outsider := newConsoleClient(t, event.meeting, event.cluster, 0, "attendee", "fay")
+	outsiderLink, err := config.ParseLink(issueLink(t, event.directory, "attendee", "fay", "--region", "far", "--meeting=again"))
+	testutil.CheckNoError(t, err)
+	outsider.Token = outsiderLink.Token
+	checkStatus(t, outsider, http.MethodPost, "audience/votes", "{}", http.StatusForbidden)
 	downloadReplay(t, event.newClient(1, auth.Attendee, "val"))
 	event.submitRequest(0, auth.Producer, "ann", "console/audience", eventtext.SettingsRequest{AcceptsQuestions: true})
 	testutil.WaitUntil(t, "a live question is accepted", func() bool {

@@ -6,12 +6,8 @@ import (
 	"time"
 )
 
-// maxWriteBytes is the part of a response that a client must accept within one timeout. With the header of an HTTP/2 frame it fills
-// one TLS record. A full frame would need a second record and system call.
-const maxWriteBytes = 16<<10 - 9
-
-// A deadline is renewed once in timeout / renewalsPerTimeout. With HTTP/2, each change is a message to the connection's goroutine.
-const renewalsPerTimeout = 32
+// maxWriteBytes is the part of a response that a client must accept within one timeout.
+const maxWriteBytes = 32 << 10
 
 // LimitWriteStalls ends a response once its client has accepted nothing for timeout. Unlike the WriteTimeout of
 // an http.Server, it limits neither a long download nor a quiet event stream.
@@ -48,12 +44,8 @@ func (writer *deadlineWriter) WriteHeader(status int) {
 
 func (writer *deadlineWriter) Write(data []byte) (writtenBytes int, err error) {
 	defer writer.clearDeadline()
-	var renewalTime time.Time
 	for part := range slices.Chunk(data, maxWriteBytes) {
-		if time.Since(renewalTime) >= writer.timeout/renewalsPerTimeout {
-			renewalTime = time.Now()
-			writer.setDeadline()
-		}
+		writer.setDeadline()
 		partBytes, err := writer.ResponseWriter.Write(part)
 		writtenBytes += partBytes
 		if err != nil {

@@ -9,8 +9,8 @@ import (
 	"sync/atomic"
 )
 
-// unitBytes take about half a millisecond to encrypt and send. Each unit can wake a thread.
-const unitBytes = 8 * maxWriteBytes
+// unitBytes and the header of an HTTP/2 frame fill one TLS record. A full frame would need a second record and system call.
+const unitBytes = 16<<10 - 9
 
 var copyBuffers = sync.Pool{New: func() any { return new([unitBytes]byte) }}
 

@@ -21,6 +21,7 @@ type benchWorkerCommand struct {
 	HostsFile     string    `required:"" xor:"hosts" type:"path" placeholder:"FILE" help:"The same list in a file, one address per line. A weight may follow it, which is its relative share of the attendees."`
 	Start         time.Time `required:"" placeholder:"TIME" help:"Start of the warmup on the clock of worker 0, such as 2027-01-07T09:00:00Z."`
 	ServerWorkers int       `help:"Number of workers, from the first on, that host the servers and nothing else. With 0, servers are spread over all."`
+	ServerCores   int       `placeholder:"N" help:"On those machines, give the servers N cores, and the worker the others. By default they share all."`
 	Data          string    `type:"path" placeholder:"DIR" help:"Directory for the disks of servers and speakers, which is then kept. The default is a temporary one in --out."`
 	CPUProfile    string    `name:"cpuprofile" type:"path" placeholder:"FILE" help:"Write a CPU profile."`
 }
@@ -48,7 +49,7 @@ func (command *benchWorkerCommand) Run(ctx context.Context, logger *slog.Logger)
 	return runWithCPUProfile(command.CPUProfile, func() error {
 		return worker.Run(ctx, worker.Config{
 			Plan: run, Settings: relaySettings, Assignments: command.Set,
-			Hosts: hosts, ServerWorkerCount: command.ServerWorkers, HasReverseProxy: command.ReverseProxy, StartTime: command.Start,
+			Hosts: hosts, ServerWorkerCount: command.ServerWorkers, ServerCoreCount: command.ServerCores, HasReverseProxy: command.ReverseProxy, StartTime: command.Start,
 			Index: command.Index, Executable: executable, OutputDirectory: command.Out, DataDirectory: command.Data,
 			Progress: os.Stdout, Logger: logger,
 		})

@@ -31,6 +31,8 @@ type Config struct {
 	Hosts []machine.Host
 	// ServerWorkerCount is the number of workers, from the first on, that host only servers.
 	ServerWorkerCount int
+	// ServerCoreCount, unless it is 0, is the number of cores that those workers leave to their servers alone.
+	ServerCoreCount int
 	// HasReverseProxy runs the servers without TLS, and answers every emulated TLS handshake at once.
 	HasReverseProxy bool
 	// StartTime is the start of the warmup on the calendar clock of worker 0.

@@ -38,7 +38,7 @@ const (
 	maxPortAttemptCount                     = 100
 )
 
-// serverNiceness applies to a server that has its worker to itself. The worker stands for the server's network, which does not
+// serverNiceness applies to a server that has its worker to itself, and shares its cores. The worker stands for the server's network, which does not
 // wait for the server's processors.
 const serverNiceness = 10
 
@@ -228,10 +228,10 @@ func (process *serverProcess) startProgram() error {
 	command.Stdout, command.Stderr = logFile, logFile
 	// In its own process group, the server does not get the terminal's interrupt. It ends with the worker.
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
-	if err := command.Start(); err != nil {
+	if err := startOnCores(command, worker.serverCores); err != nil {
 		return err
 	}
-	if len(worker.placement.Hosts[worker.Index]) == 1 {
+	if len(worker.placement.Hosts[worker.Index]) == 1 && worker.serverCores == nil {
 		_ = syscall.Setpriority(syscall.PRIO_PGRP, command.Process.Pid, serverNiceness) // After a failure the run is only more likely to be invalid.
 	}
 	instance := &processInstance{command: command, exited: make(chan struct{})}

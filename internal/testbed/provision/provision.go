@@ -44,7 +44,8 @@ type Credentials struct {
 func New(run *plan.Plan, network *link.Network, primitives suite.Suite, startTime time.Time) *Credentials {
 	servers := &deployment.Deployment{}
 	for regionIndex, region := range run.Scenario.Regions {
-		servers.Regions = append(servers.Regions, deployment.Region{Name: region.Name})
+		// A region without servers would count as parked in ListGuestRegions.
+		servers.Regions = append(servers.Regions, deployment.Region{Name: region.Name, Servers: make([]deployment.Server, region.ServerCount)})
 		if region.FallbackRegion != nil {
 			servers.Regions[regionIndex].FallbackRegion = run.Scenario.Regions[*region.FallbackRegion].Name
 		}
@@ -58,7 +59,7 @@ func New(run *plan.Plan, network *link.Network, primitives suite.Suite, startTim
 			for shard := range cellCount {
 				server.CellAddresses = append(server.CellAddresses, netip.AddrPortFrom(address, uint16(IngestPort+1+shard)))
 			}
-			servers.Regions[regionIndex].Servers = append(servers.Regions[regionIndex].Servers, server)
+			servers.Regions[regionIndex].Servers[index] = server
 		}
 	}
 	entropy := rand.NewChaCha8(sha256.Sum256(fmt.Appendf(nil, "meshrelay testbed keys %d %d", run.Scenario.Seed, startTime.UnixNano())))

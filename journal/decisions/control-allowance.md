@@ -85,8 +85,7 @@ After each failover the busiest cell is still about 90% busy for 10 s, on machin
 | 500 | 3% | 15% | 12% | 34% |
 | 4,000 | 35% | 48% | **62%** | **86%** |
 
-It does not hold after a failover or a restart of 4,000 (n-control1), and 13,000 were not run. The runs were not split by cause. The likely one is handshakes: `RedialSpread` and `failoverDialCost` give them
-half of the floor by themselves, before any report or audio. A quarter would fit, and would double the time until the last page has a session. That trade-off has not been measured.
+It did not hold after a failover or a restart of 4,000 (n-control1), and 13,000 were not run. See [below](#the-invariant-after-a-restart) for the later figures.
 
 **The main job.** `all-browsers --scale 0.2 --seed 8402` on 4f699e0f has 8,004 pages, and took 70 core-minutes. It has no violation, 99.999% of the audio, 99.98% of main video and 99.78% good sessions.
 It misses two of 14 targets: egress is 7.04% against 7%, and `mesh_egress_share` 1.23% against 1%. Control is 0.17 points of that egress and TCP's own bytes 0.05, so the pages that only servers can feed (5.98) decide the first.
@@ -106,3 +105,30 @@ It misses two of 14 targets: egress is 7.04% against 7%, and `mesh_egress_share`
 - **The cell's health and the redial spread stay in `Status`.** A manifest is the server's, and both change seldom.
 - **One selector of servers** came [later](server-selector.md).
 - **STUN keepalives** are refusable, and remain the largest control cost in a steady meeting. A browser sends them for each association, and a page cannot stop that.
+
+## The invariant after a restart
+
+With the allocator and the change below, 4,000 pages take **48%** of the floor after a failover and **58%** after a restart, on one seed. So n-control1 stays open for the restart.
+Nothing was changed for the failover, and its margin is within the noise. Its test's cap of 1% also leaves that region with half of its audio.
+
+The guess had been that `RedialSpread` is too short. The timeline showed instead 8.3 MB of handshakes in one second. The restarted servers reset the old connections 2 s after the kill. A page that skips its `Status`
+did not suspect its primary yet, so its next `Ping` opened a new connection, to a server that did not know the session. At 1,600 pages that did not happen. A page whose media has stopped now drops such a link.
+
+| Restart of 4,000 pages, on another seed | Most TCP bytes in a second | Audio in the 8 s after the servers' start |
+| --- | --- | --- |
+| Before | 8.3 MB | 72% |
+| No reopened connection | 1.8 MB | 73% |
+| + Handshakes get a quarter of the floor (**dropped**) | 4.2 MB | 61% |
+
+With the longer spread, more pages play video before their turn, and those all dial within a second. A quarter for the dials of a failover changed nothing: 49.7% against 49.8%. TLS resumption was not tried.
+
+## Requests to a busy cell
+
+On machines whose servers share their processors with proxies, a cell that falls behind stays over 90% busy. Every page then asks, for up to 40 manifests a second. From reading, a scarce allowance only batches those
+requests for up to 300 ms, after which most are obsolete and still served. [This patch](../patches/throttled-requests.patch), not applied, makes no request while its packet would wait.
+
+The simulator does not show that state. In `pause-during-move` on seed 8501, the patch took audio from 91.0% to 91.2%, `rescue_priority` from 17,575 to 12,483, and main video from 78% to **74%**.
+The next step is a run of it on machines.
+
+In that run, up to 17,000 packets of uplink trains a second were the largest load for 10 s after each fault, beside 7,000 STUN requests and 4,000 reports. The allowance and the tracker release trains until a cell is
+85% busy, so a busy cell alone is no sign of overload then.

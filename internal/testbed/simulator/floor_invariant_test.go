@@ -45,8 +45,8 @@ func TestUnrefusableEgressFitsHalfOfTheFloor(t *testing.T) {
 		markedPercent float64
 	}{
 		"pause":    {formatServerEvents(0, 3, "at: 1s, for: 1500ms, action: pause_server"), 0.25, 0},
-		"restart":  {formatServerEvents(0, 3, "at: 1s, for: 2s, action: kill_server"), 0.25, 95},
-		"failover": {"\n  - {at: 1s, action: kill_server, server: {region: east, index: busiest}}", 0.01, 70},
+		"restart":  {formatServerEvents(0, 3, "at: 1s, for: 2s, action: kill_server"), 0.25, 70},
+		"failover": {"\n  - {at: 1s, action: kill_server, server: {region: east, index: busiest}}", 0.01, 0},
 		"reload": {fmt.Sprintf(`
   - {at: 1s, action: leave, select: {region: east, share: 25%%}, silent: true, over: 8s}
   - {at: 2s, action: join, region: east, count: %d, over: 8s}`, pageCount/4), 0.01, 0},

@@ -28,7 +28,7 @@ func (site *serverSite) mountInvitations(mux *http.ServeMux) {
 
 // authenticateInvitee also admits the token of a meeting that is not the current one.
 func (site *serverSite) authenticateInvitee(request *http.Request) (auth.Claims, error) {
-	claims, err := httpapi.Authenticate(request, site.Deployment.GetTokenKeys(), auth.Attendee, auth.Speaker, auth.Interpreter, auth.Producer, auth.Captioner, auth.Moderator)
+	claims, err := httpapi.Authenticate(request, site.Deployment.GetTokenKeys(), auth.Attendee, auth.Speaker, auth.Interpreter, auth.Producer, auth.Captioner)
 	if err == nil {
 		err = httpapi.CheckRevocation(claims, site.GetControl())
 	}

@@ -52,8 +52,18 @@ All four were found by reading, before the first run.
 The first cloud-init files embedded every relative path of `server.yaml`. The default of `sign_in.authority_key_file` is one, so each host would have got the authority key.
 It showed only because the test of a first deployment had no `speakers.csv`. Those files now need an issuer, and a test lists the paths.
 
+Refusing only the acknowledgments was safe, but a speaker in a sound check kept adding live chunks, so the comparison never ended. A leaving server now drops those too.
+
 `check` at first passed a deployment whose ACME certificates lacked the shared name, because the hosts behind that name had booted 3 s after the others.
 A run of all three commands against Pebble showed that. It now reads each server's certificate, and waits for the next order.
+
+An independent check (a model) found that the home region's backup called a meeting whole whose chunks another region had lost before it was parked: each backup judged only
+its own region's chunks and speakers. The home region now takes over the parked origins and judges all speakers.
+
+## Measurements
+
+`BenchmarkParking` moved 2 GB from three servers to three in 55 s, of which about 25 s are the two rolling reopenings. All six processes shared two cores, on a machine with a load average near 80.
+The home disks held 1.001 times the recording, and only the first home server read from the other region. The audience's size matters only through the reports, which were not timed.
 
 ## Limits
 

@@ -58,6 +58,7 @@ type directoryCopy struct {
 	text     copiedText
 	replays  copiedReplays
 	region   string
+	regions  []segment.RegionNames
 	meetings map[segment.MeetingID]*copiedMeeting
 	// installation is the copy of the installation's log.
 	installation control.File
@@ -75,7 +76,7 @@ func CopyDirectory(ctx context.Context, options CopyOptions) (Verdict, error) {
 		return Verdict{}, err
 	}
 	job := &directoryCopy{
-		CopyOptions: options, verdict: Verdict{Status: Complete}, region: identity.GetRegionName(), meetings: map[segment.MeetingID]*copiedMeeting{},
+		CopyOptions: options, verdict: Verdict{Status: Complete}, region: identity.GetRegionName(), regions: identity.Regions, meetings: map[segment.MeetingID]*copiedMeeting{},
 		text: copiedText{expected: options.Siblings.text, isRestore: options.IsRestore}, replays: copiedReplays{},
 	}
 	if !options.IsRestore {

@@ -7,6 +7,7 @@ import (
 	"example.com/meshrelay/internal/recording"
 	"example.com/meshrelay/internal/recording/history"
 	"example.com/meshrelay/internal/recording/ranges"
+	"example.com/meshrelay/internal/recording/segment"
 )
 
 // checkSpeakers reports the speakers of the copy's region who can have more media. file is the meeting's control log, and received has
@@ -44,7 +45,17 @@ func (job *directoryCopy) checkSpeakers(meeting *copiedMeeting, name string, fil
 		return !isOwnRecord
 	}
 	accepted := acceptances{entries: job.installation.Entries, removals: findLaterRemovals(file.Entries, job.removalEntries)}
-	job.verdict.addGaps(name, slices.DeleteFunc(gaps, isOfOtherRegion), accepted)
+	if !job.isHomeOf(seal) {
+		gaps = slices.DeleteFunc(gaps, isOfOtherRegion)
+	}
+	job.verdict.addGaps(name, gaps, accepted)
+}
+
+// isHomeOf reports whether all other regions were parked after the meeting of seal, so that no other backup has it.
+func (job *directoryCopy) isHomeOf(seal segment.Seal) bool {
+	return len(job.regions) > 1 && !slices.ContainsFunc(job.regions, func(region segment.RegionNames) bool {
+		return region.Name != job.region && !seal.HasRegion(segment.GetParkedName(region.Name))
+	})
 }
 
 // hasLeftRegion reports whether another region has recorded a later part of each stream of source that the copy has.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/url"
 	"slices"
+	"strings"
 
 	"example.com/meshrelay/internal/protocol/deployment"
 )
@@ -139,6 +140,9 @@ func (directory *Directory) PlanResumption(ctx context.Context, hosts HostList) 
 	plan := &Resumption{next: Directory{Path: directory.Path, Deployment: new(*directory.Deployment)}}
 	next := plan.next.Deployment
 	next.Regions = slices.Clone(next.Regions)
+	if home, err := next.FindRegion(next.Parking.HomeRegion); err == nil && strings.HasPrefix(next.Regions[home].ListServers()[0].URL, "http:") {
+		hosts.IsTLSDisabled = true // The new servers get the home region's server.yaml, which then has no certificate.
+	}
 	for _, entry := range hosts.Regions {
 		name, regionHosts, err := parseRegionHosts(entry)
 		if err != nil {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"example.com/meshrelay/internal/protocol/control"
+	"example.com/meshrelay/internal/protocol/deployment"
 	"example.com/meshrelay/internal/recording/ranges"
 	"example.com/meshrelay/internal/recording/segment"
 )
@@ -17,7 +18,7 @@ type MovedMeeting struct {
 	Tombstone segment.Tombstone `json:"tombstone"`
 }
 
-// RefuseSpeakers makes the store acknowledge nothing, so that ListMovedMeetings has every saved chunk. Speakers keep the others.
+// RefuseSpeakers makes the store neither take nor acknowledge their chunks, so that ListMovedMeetings has every saved chunk. Speakers keep the others.
 func (store *Store) RefuseSpeakers() { store.refusesSpeakers = true }
 
 // ListMovedMeetings returns a copy of all that the store holds. It fails until RefuseSpeakers was called, the store has reconciled, and
@@ -68,13 +69,17 @@ func (store *Store) MergeMovedMeeting(id segment.MeetingID, ledger segment.Ledge
 // the meeting on the empty disks with which they return. See segment.GetParkedName.
 func (store *Store) getParkingNotes(log *meetingLog) segment.Seal {
 	regions, notes := store.config.Deployment.Regions, segment.Seal{Generation: log.seal.Generation}
+	ownName := regions[store.config.ID.Region].Name
+	isOnlyRegion := !slices.ContainsFunc(regions, func(region deployment.Region) bool { return region.Name != ownName && !region.IsParked() })
 	for _, region := range regions {
 		if !region.IsParked() {
 			continue
 		}
 		signer, chunks := segment.GetSignerID(segment.GetParkedName(region.Name)), log.seal.GetRegionChunks(region.Name)
-		notes.Origins = append(notes.Origins, segment.Origin{Region: signer, Chunks: chunks},
-			segment.Origin{Region: segment.GetSignerID(regions[store.config.ID.Region].Name), Chunks: chunks.GetIntersection(log.durable)})
+		notes.Origins = append(notes.Origins, segment.Origin{Region: signer, Chunks: chunks})
+		if isOnlyRegion { // Its backup now reports what the parked region had lost.
+			notes.Origins = append(notes.Origins, segment.Origin{Region: segment.GetSignerID(ownName), Chunks: chunks})
+		}
 		if store.isOver(log) {
 			notes.Signers = append(notes.Signers, signer)
 		}

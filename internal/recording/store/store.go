@@ -193,8 +193,10 @@ func (store *Store) AddChunk(now clock.Instant, chunk media.Chunk) {
 		store.status.MalformedMessageCount++
 		return
 	}
-	store.lastChunkTime = now
-	store.appendChunk(now, store.current, chunk)
+	if !store.refusesSpeakers {
+		store.lastChunkTime = now
+		store.appendChunk(now, store.current, chunk)
+	}
 }
 
 // HandleSpeakerMessage processes a message of the authenticated speaker's Spool. It returns the

@@ -65,7 +65,7 @@ func (files *releasedFiles) fetchAsProducer(path string) string {
 	return string(body)
 }
 
-func readStoredChunks(t *testing.T, meeting, directory string) (chunks ranges.Set) {
+func readStoredChunks(t testing.TB, meeting, directory string) (chunks ranges.Set) {
 	testutil.CheckNoError(t, archive.ReadDirectories(t.Context(), meeting, []fs.FS{os.DirFS(directory)}, func(chunk media.Chunk) error {
 		chunks.AddCounter(chunk.Stream, chunk.Counter)
 		return nil

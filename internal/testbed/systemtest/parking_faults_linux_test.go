@@ -179,3 +179,41 @@ func TestThreeCommandsGiveACheckedDeploymentOf18Servers(t *testing.T) {
 		t.Errorf("the check printed %s, expected 18 servers that have caught up", output)
 	}
 }
+
+func TestParkingFinishesWhileASpeakerPublishesInALeavingRegion(t *testing.T) {
+	t.Parallel()
+	deployment, cluster := startParkedDeployment(t, 1, 2)
+	deployment.region = "lab"
+	deployment.startSpeaker(t, nil)
+	testutil.WaitUntil(t, "the sound check is recorded", func() bool { return readServerMetric(t, cluster, 0, "meshrelay_recording_stored_bytes") > 10_000 })
+	deployment.startCommand("park", "home").expectExit(t, 0, "Parked: lab.")
+	for _, name := range deployment.releaseParkedServers() {
+		for _, homeName := range deployment.homeNames {
+			moved := readStoredChunks(t, "q1", deployment.getServerDirectory(homeName))
+			if lacked := readStoredChunks(t, "q1", deployment.getServerDirectory(name)).GetDifference(moved); len(moved) == 0 || len(lacked) > 0 {
+				t.Errorf("%s has the chunks %v and lacks %v of %s, expected all of them", homeName, moved, lacked, name)
+			}
+		}
+	}
+}
+
+func TestParkingHidesNoLossOfARegion(t *testing.T) {
+	t.Parallel()
+	deployment, _ := startParkedDeployment(t, 1, 2)
+	deployment.runOperatorCommand("Created meeting", "meeting", "create", "q2")
+	deployment.holdMeetingIn("q2", "lab")
+	deployment.exportMeeting("q2")
+	testutil.WaitUntil(t, "the home region has the seal of lab", func() bool {
+		listing, err := archive.DirectorySource{Files: os.DirFS(deployment.getServerDirectory("home-1"))}.ListFiles(t.Context(), "q2")
+		return err == nil && listing.Seal.HasRegion("lab")
+	})
+	killProcesses(t, deployment.servers["lab-1"], deployment.servers["lab-2"])
+	for _, name := range []string{"lab-1", "lab-2"} {
+		testutil.CheckNoError(t, os.RemoveAll(deployment.getServerDirectory(name)))
+		deployment.startNamedServer(name)
+	}
+	deployment.startCommand("park", "home").expectExit(t, 0, "Parked: lab.")
+	deployment.region = "home"
+	newCommandRunner(t, deployment.meeting, "recording")(1, "are missing", "export", "--meeting", "q2", "--out", t.TempDir(), "--no-mp4", "--raw-chunks")
+	startProcess(t, nil, "recording", "backup", "--config", deployment.configPaths["home-1"], "--out", t.TempDir()).expectExit(t, 1, "acknowledged chunks")
+}

@@ -47,6 +47,8 @@ type parkedDeployment struct {
 	servers     map[string]*process
 	configPaths map[string]string
 	homeNames   []string
+	// losesNextDisk makes the next interruptCommand also empty the disk of its server.
+	losesNextDisk bool
 }
 
 func startParkedDeployment(t *testing.T, seed uint64, serverCount int) (*parkedDeployment, *config.Cluster) {
@@ -129,7 +131,10 @@ func (deployment *parkedDeployment) interruptCommand(isReached func(log string) 
 	time.Sleep(delay)
 	_ = command.command.Process.Kill() // It can have finished.
 	<-command.exited
-	deployment.stopNamedServer(name)
+	if deployment.stopNamedServer(name); deployment.losesNextDisk {
+		testutil.CheckNoError(deployment.t, os.RemoveAll(deployment.getServerDirectory(name)))
+	}
+	deployment.losesNextDisk = false
 	deployment.startNamedServer(name)
 	deployment.t.Logf("killed %s and %s after %v and the output %q", subcommand, name, delay, command.readLog(deployment.t))
 }
@@ -297,6 +302,7 @@ func parkAndResume(t *testing.T, seed uint64, serverCount int) {
 	}
 
 	deployment.interruptCommand(containsText("Closing"), 5*time.Second, "park", "home")
+	deployment.losesNextDisk = true
 	deployment.interruptCommand(containsText("is copying"), 50*time.Millisecond, "park", "home")
 	deployment.interruptCommand(containsText("has all data"), time.Second, "park", "home")
 	deployment.startCommand("park", "home").expectExit(t, 0, "Parked: lab.")

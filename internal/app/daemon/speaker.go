@@ -159,7 +159,7 @@ func (agent *Speaker) Stop() {
 		agent.logger.Error("part of the recording is not saved, and is lost because it was not written to the spool; a start with the same link sends only what the spool has",
 			"unsaved_bytes", recording.UnsavedBytes, "max_lost_bytes", recording.MaxUnwrittenBytes, "disk_error", recording.DiskError)
 	case recording.UnsavedBytes > 0:
-		agent.logger.Warn("part of the recording is not saved; start the speaker again with the same link to send it",
+		agent.logger.Warn("part of the recording is not saved; start the speaker again with the same link to send it, or with a new one if that has expired",
 			"unsaved_bytes", recording.UnsavedBytes, "spool_directory", agent.spoolDirectory)
 	}
 	if status.Recording.MaxUnwrittenBytes > 0 || status.Recording.HasOverflowed {

@@ -41,6 +41,10 @@ func TestInterpreterHearsOnlyWhatIsOnAirAndEntersNoProgramme(t *testing.T) {
 		}
 	}
 
+	if names := cluster.speakers[interpreterID].getStatus().View.SpeakerNames; len(names) != 1 || names[onStageID] == "" {
+		t.Errorf("the interpreter has the names %v, expected only that of speaker %d", names, onStageID)
+	}
+
 	cluster.speakers[onStageID].isTalking = false
 	cluster.RunFor(4 * time.Second)
 	for sent := range cluster.servers[0].cells.frames {

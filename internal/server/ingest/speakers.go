@@ -262,6 +262,8 @@ func (machine *Machine) handlePing(now clock.Instant, speaker *connection, body 
 		view := snapshot.GetSpeakerView()
 		if isExpiring || snapshot.IsReturned(speaker.claims.Subject) {
 			view = control.GetEndedView()
+		} else if speaker.claims.Role == auth.Interpreter {
+			view = snapshot.GetView()
 		}
 		machine.buffer = speakerwire.AppendView(machine.buffer[:0], digest, view)
 		machine.table.Send(speaker.link, machine.buffer)

@@ -97,9 +97,10 @@ func checkResumptionWithoutHome(t *testing.T, deployment *parkedDeployment) {
 				t.Errorf("%s has %q after the deletion, expected no such file", name, paths)
 			}
 		}
-		for path, data := range readDirectory(t, deployment.getServerDirectory(name)) {
-			if text := string(data); strings.Contains(text, "eve@example.com") || strings.Contains(text, storedQuestion) || strings.Contains(text, "attendee-1") {
-				t.Errorf("%s has erased or deleted text, expected none", path)
+		host := meeting{directory: filepath.Join(deployment.configPaths[name], "../../..")}
+		for _, text := range []string{"eve@example.com", "attendee-1", storedQuestion} {
+			if host.hasFileWithText(name, text) {
+				t.Errorf("a file of %s has %q, which is erased or deleted, expected none", name, text)
 			}
 		}
 	}

@@ -60,6 +60,14 @@ A run of all three commands against Pebble showed that. It now reads each server
 An independent check (a model) found that the home region's backup called a meeting whole whose chunks another region had lost before it was parked: each backup judged only
 its own region's chunks and speakers. The home region now takes over the parked origins and judges all speakers.
 
+The testbed built its regions before their servers, so each counted as parked and got no cells for a guest region. That broke every simulation with a fallback region:
+"no servers" is a state that a half-built deployment has too.
+
+## Tests
+
+`TestParkingAndResumingLoseNothing` kills the command and a random server at five steps, once with its disk. Seeds 1 to 9 pass; `-parking.seeds` runs more.
+Removing the rule for empty regions, the notes in the seals or the copy of the tombstones each fails a test. The simulator and the campaign have no parked region.
+
 ## Measurements
 
 `BenchmarkParking` moved 2 GB from three servers to three in 55 s, of which about 25 s are the two rolling reopenings. All six processes shared two cores, on a machine with a load average near 80.
@@ -69,5 +77,6 @@ The home disks held 1.001 times the recording, and only the first home server re
 
 - A region that was restored before it was parked leaves its meetings of that time unverified, even if it had sealed them.
 - A region that had lost its control log of a meeting counts as read once it is parked. The speakers' marks still apply.
+- A rebroadcast that names only parked regions has no server to play it, and nothing warns of that.
 - A disk from before the parking runs as a partitioned region until it reaches a home server.
 - No host has run the script of a cloud-init file. The schema of cloud-init 22.4.2 accepts the file, and its decoder returns the keys. The tests unpack the files and start the server on them.

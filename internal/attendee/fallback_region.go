@@ -62,7 +62,9 @@ func (selector *cellSelector) switchRegion() {
 // neighbors has no other way to tell a lost region from a queue of TLS handshakes.
 func (attendee *Attendee) HandleRegionLoss(now clock.Instant) {
 	connection := &attendee.connection
-	isAlone := !connection.primary.isEstablished() && !connection.backup.isEstablished() && !attendee.outage.isActive()
+	// A server that has failed right after the handshake has given no Status.
+	hasNoServer := !connection.primary.isEstablished() && !connection.backup.isEstablished() || connection.sampleCount == 0 && attendee.areServersUnheard()
+	isAlone := hasNoServer && !attendee.outage.isActive()
 	if isAlone && !attendee.isStopped() && attendee.leaveTime == 0 && connection.cells.hasFallbackRegion() && !connection.cells.isInFallbackRegion() {
 		attendee.beginEvent(now)
 		attendee.switchRegion()

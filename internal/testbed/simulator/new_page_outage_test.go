@@ -35,3 +35,13 @@ func TestNewAttendeesLeaveARegionThatHangsJustBeforeTheirJoin(t *testing.T) {
 		checkAtLeast(t, "audio_on_time from 7 s after the join", getMeanOfEast(result, 9, 12, getAudioShare), 0.99)
 	})
 }
+
+// The pause falls between the handshake and the first Status of some pages.
+func TestNewPagesLeaveARegionThatHangsDuringTheirJoin(t *testing.T) {
+	t.Parallel()
+	events := formatServerEvents(0, 3, "at: 2300ms, action: pause_server") + "\n  - {at: 2s, action: join, region: east, count: 30, over: 300ms}"
+	source := parseScenario(t, "seed: 1\nbrowser_share: 100%\n"+settledFallbackSettings+"duration: 9s\nevents:"+events)
+	source.Regions[0].AttendeeCount, source.AccessClasses[0].NAT = 0, scenario.NATUDPBlocked
+	result := runSimulation(t, newOptions(source)).Result
+	checkAtLeast(t, "audio_on_time from 5 s after the join", getMeanOfEast(result, 7, 9, getAudioShare), 0.99)
+}

@@ -50,7 +50,10 @@ Four workloads have 116 of the remaining bad seconds, and under 1% of main video
 | + No HTTP beside a session, and the majority's return | 98 | 73.6 | 1 |
 | + The smaller share | 94 | 73.9 | 1 |
 
-The last `cross_region_peer` was the changed address, which the final version checks. `region-flaps` has a longest audio gap of 4.0, 4.0 and 3.6 s on seeds 1 to 3. Before the agents' question, seed 2 had 6.7 s.
+The last `cross_region_peer` was the changed address, which the final version checks.
+
+**`region-flaps`** had a longest audio gap of 6.7 s on seed 2 before the agents' question, and 4.0 s with it. Two new seeds then had 7.7 and 5.9 s. A newcomer whose server failed between the handshake and the first `Status`
+ignored the fallback region's answer. With that fixed, three more new seeds have 3.3, 3.4 and 3.3 s.
 
 ## What failed
 

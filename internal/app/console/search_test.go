@@ -1,6 +1,9 @@
 package console
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+)
 
 func TestSearchIgnoresAccents(t *testing.T) {
 	candidates := []Participant{{Subject: "a@example.com", Name: "Zoë Adams"}, {Subject: "b@example.com", Name: "Zoe Brown"}, {Subject: "c@example.com"}}
@@ -19,6 +22,23 @@ func TestSearchIgnoresWidthAndSpaces(t *testing.T) {
 	} {
 		if matches := selectBestMatches(candidates, normalizeQuery(query)); len(matches) != 1 || matches[0].Subject != expected {
 			t.Errorf("the matches of %q are %+v, expected only %s", query, matches, expected)
+		}
+	}
+}
+
+// BenchmarkSearch is the work of all servers together for one query.
+func BenchmarkSearch(b *testing.B) {
+	for _, count := range []int{10, 100_000} {
+		var candidates []Participant
+		for index := range count {
+			candidates = append(candidates, Participant{Subject: fmt.Sprintf("person%d@example.com", index), Name: fmt.Sprint([]string{"Ann Lee ", "Zoë Adams "}[index%2], index)})
+		}
+		for name, query := range map[string]string{"one": "person7@example.com", "all": "example"} {
+			b.Run(fmt.Sprint(count, "/", name), func(b *testing.B) {
+				for b.Loop() {
+					selectBestMatches(candidates, query)
+				}
+			})
 		}
 	}
 }

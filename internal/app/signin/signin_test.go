@@ -132,7 +132,7 @@ func (setup *fixture) newBrowser() *http.Client {
 }
 
 // fetchPage returns the redirect target or, for any other status, "STATUS BODY".
-func fetchPage(t *testing.T, browser *http.Client, pageURL string) string {
+func fetchPage(t testing.TB, browser *http.Client, pageURL string) string {
 	t.Helper()
 	response, err := browser.Get(pageURL)
 	testutil.CheckNoError(t, err)
@@ -146,7 +146,7 @@ func fetchPage(t *testing.T, browser *http.Client, pageURL string) string {
 }
 
 // authorizeUser runs a sign-in up to the provider's redirect, and returns the callback URL.
-func (setup *fixture) authorizeUser(t *testing.T, browser *http.Client, role auth.Role, user providerUser) string {
+func (setup *fixture) authorizeUser(t testing.TB, browser *http.Client, role auth.Role, user providerUser) string {
 	t.Helper()
 	setup.provider.QueueUser(user)
 	return fetchPage(t, browser, fetchPage(t, browser, setup.server.URL+signin.StartPath+"?role="+role.String()))
@@ -263,6 +263,18 @@ func TestStartUsesPKCEAndRecoversFromProviderOutage(t *testing.T) {
 	for _, step := range [][2]string{{"", "503 Service Unavailable Sign-in is delayed"}, {"", "code_challenge_method=S256"}, {"?role=admin", `400 Bad Request Sign-in failed: role is "admin"`}} {
 		if result := fetchPage(t, setup.newBrowser(), setup.server.URL+signin.StartPath+step[0]); !strings.Contains(result, step[1]) {
 			t.Errorf("result is %q, expected it to contain %q", result, step[1])
+		}
+	}
+}
+
+// BenchmarkSignIn includes the provider and the browser, and reuses their connections. A profile separates the server's share.
+func BenchmarkSignIn(b *testing.B) {
+	setup := newFixture(b)
+	user := providerUser{idToken: claimMap{"email": "ann@example.com", "email_verified": true, "name": "Ann"}}
+	for b.Loop() {
+		browser := setup.newBrowser()
+		if result := fetchPage(b, browser, setup.authorizeUser(b, browser, auth.Attendee, user)); !strings.Contains(result, "#token=") {
+			b.Fatalf("result is %q, expected a link", result)
 		}
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"os"
+	"os/exec"
 	"slices"
 	"strconv"
 	"strings"
@@ -66,7 +68,7 @@ type eventLoad struct {
 // The people earn no egress budget, so the cap is raised until the listeners earn about that of 100,000 with only audio.
 // Select one size, with -benchtime 1x and -v.
 func BenchmarkEventText(b *testing.B) {
-	for _, size := range []struct{ serverCount, personCount int }{{3, 10_000}, {3, 100_000}, {30, 10_000}, {30, 100_000}} {
+	for _, size := range []struct{ serverCount, personCount int }{{3, 10}, {3, 10_000}, {3, 100_000}, {30, 10_000}, {30, 100_000}} {
 		b.Run(fmt.Sprintf("servers=%d,people=%d", size.serverCount, size.personCount), func(b *testing.B) {
 			event := startEventLoad(b, size.serverCount, size.personCount)
 			event.measurePhase(eventPhase{name: "captions", duration: 10 * time.Second})
@@ -78,7 +80,7 @@ func BenchmarkEventText(b *testing.B) {
 				getCount: func(overview eventtext.Overview) int { return overview.QuestionCounts[board.Pending] },
 			})
 			startTime := time.Now()
-			published := fetchOverview(b, event.producers[0]).Questions[:board.MaxPublishedCount]
+			published := fetchOverview(b, event.producers[0]).Questions[:min(size.personCount, board.MaxPublishedCount)]
 			b.Logf("the console's list of questions took %v", time.Since(startTime).Round(time.Millisecond))
 			for _, question := range published {
 				event.submitDecision(http.MethodPatch, "console/questions", eventtext.StateRequest[board.QuestionState]{ID: question.ID, State: board.Published})
@@ -168,7 +170,7 @@ func (event *eventLoad) measurePhase(phase eventPhase) {
 	var captioner errgroup.Group
 	var captionCount int
 	captioner.Go(func() (err error) {
-		captionCount, err = postCaptions(b.Context(), event.producers[len(event.producers)-1], phase.duration)
+		captionCount, err = runCaptionerProcess(b.Context(), event.producers[len(event.producers)-1], phase.duration)
 		return err
 	})
 	if phase.path != "" {
@@ -208,6 +210,39 @@ func (load *load) readServerCPUSeconds() (sum float64) {
 		sum += server.readCPUSeconds(load.b)
 	}
 	return sum
+}
+
+// captionerVariable holds the captionerSpec of a process that only posts captions.
+const captionerVariable = "MESHRELAY_BENCHMARK_CAPTIONER"
+
+type captionerSpec struct {
+	ServerURL, Token string
+	Duration         time.Duration
+}
+
+// runCaptionerProcess is postCaptions in another process. In this one, a caption would wait behind the people's requests.
+func runCaptionerProcess(ctx context.Context, captioner console.Client, duration time.Duration) (captionCount int, err error) {
+	encodedSpec, _ := json.Marshal(captionerSpec{captioner.ServerURL, captioner.Token, duration}) // It is plain data.
+	command := exec.CommandContext(ctx, os.Args[0])
+	command.Env, command.Stderr = append(os.Environ(), captionerVariable+"="+string(encodedSpec)), os.Stderr
+	output, err := command.Output()
+	if err != nil {
+		return 0, fmt.Errorf("run the captioner: %w", err)
+	}
+	return strconv.Atoi(string(output))
+}
+
+// runCaptioner is the main function of that process. It prints the number of captions.
+func runCaptioner(encodedSpec string) {
+	var spec captionerSpec
+	if err := json.Unmarshal([]byte(encodedSpec), &spec); err != nil {
+		panic(err)
+	}
+	captionCount, err := postCaptions(context.Background(), console.Client{HTTPClient: &http.Client{}, ServerURL: spec.ServerURL, Token: spec.Token}, spec.Duration)
+	if err != nil {
+		panic(err)
+	}
+	_, _ = os.Stdout.WriteString(strconv.Itoa(captionCount)) // The parent reports a missing number.
 }
 
 // postCaptions posts two captions of 60 characters a second in each of 8 languages. The text of each is its time in Unix milliseconds.

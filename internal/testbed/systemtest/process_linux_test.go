@@ -21,6 +21,10 @@ import (
 var executable string
 
 func TestMain(m *testing.M) {
+	if encodedSpec := os.Getenv(captionerVariable); encodedSpec != "" {
+		runCaptioner(encodedSpec)
+		return
+	}
 	if os.Getenv(audienceVariable) != "" {
 		m.Run()
 		return

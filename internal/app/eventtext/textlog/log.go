@@ -1,6 +1,7 @@
 package textlog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -48,6 +49,14 @@ type Log struct {
 	isMasked bool
 	// progress is closed and replaced when durable or peerCounts changes.
 	progress chan struct{}
+	// saveWaiters has the calls of WaitUntilSaved, sorted by index.
+	saveWaiters []saveWaiter
+}
+
+// saveWaiter waits for the record of the log's origin at index.
+type saveWaiter struct {
+	index int
+	saved chan struct{}
 }
 
 // Cursor is a reader's position. The zero value precedes all records.
@@ -135,10 +144,39 @@ func (log *Log) addEntry(added entry) (isNew bool) {
 // WaitUntilSaved returns once the record at index is on the disks that Config.hasQuorum requires. A server that got the record
 // after it had closed the meeting does not count, since its region's seal may lack the record.
 func (log *Log) WaitUntilSaved(ctx context.Context, index int) error {
-	return log.waitUntil(ctx, func() bool {
-		isOpen := !log.closure.hasEnded() || index < log.closedIndex
-		return log.store.config.hasQuorum(isOpen && log.durable[log.origin] > index, func(peer string) bool { return log.openCounts[peer] > index })
-	})
+	waiter := saveWaiter{index: index, saved: make(chan struct{})}
+	log.mutex.Lock()
+	position, _ := slices.BinarySearchFunc(log.saveWaiters, index, func(other saveWaiter, index int) int { return cmp.Compare(other.index, index) })
+	log.saveWaiters = slices.Insert(log.saveWaiters, position, waiter)
+	log.wakeSaveWaiters()
+	log.mutex.Unlock()
+	select {
+	case <-waiter.saved:
+		return nil
+	case <-ctx.Done():
+	}
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	if position = slices.Index(log.saveWaiters, waiter); position < 0 {
+		return nil
+	}
+	log.saveWaiters = slices.Delete(log.saveWaiters, position, position+1)
+	return ctx.Err()
+}
+
+// wakeSaveWaiters wakes only those whose record is saved, since thousands can wait. A record is saved no earlier than the one before it.
+// It needs the mutex.
+func (log *Log) wakeSaveWaiters() {
+	for len(log.saveWaiters) > 0 && log.isSaved(log.saveWaiters[0].index) {
+		close(log.saveWaiters[0].saved)
+		log.saveWaiters = log.saveWaiters[1:]
+	}
+}
+
+// isSaved needs the mutex.
+func (log *Log) isSaved(index int) bool {
+	isOpen := !log.closure.hasEnded() || index < log.closedIndex
+	return log.store.config.hasQuorum(isOpen && log.durable[log.origin] > index, func(peer string) bool { return log.openCounts[peer] > index })
 }
 
 // WaitUntilAmended is WaitUntilSaved for a record that was submitted after the meeting's end, and that no seal has to list.
@@ -166,6 +204,7 @@ func (log *Log) waitUntil(ctx context.Context, isSatisfied func() bool) error {
 }
 
 func (log *Log) signalProgress() {
+	log.wakeSaveWaiters()
 	close(log.progress)
 	log.progress = make(chan struct{})
 }

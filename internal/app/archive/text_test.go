@@ -56,7 +56,7 @@ func TestReleasedTextLogOpensWholeAndIsServedWithoutItsVoters(t *testing.T) {
 		for _, data := range files {
 			testutil.CheckNoError(t, union.AddFile(data, state.ApplyRecord))
 		}
-		questions, poll := state.ListQuestions(func(board.QuestionStatus) bool { return true }), state.ListPolls()[0]
+		questions, poll := state.CopyQuestions().ListQuestions(func(board.QuestionStatus) bool { return true }), state.ListPolls()[0]
 		actual := fmt.Sprintln(poll.Counts, poll.WasOpened, questions[0].State, questions[0].VoteCount, questions[1].State, state.ListCaptions("en")[0].Text, union.Damage)
 		if expected := "[3 2] true published 1 answered Good morning <nil>\n"; actual != expected {
 			t.Errorf("the %s log has %q, expected %q", name, actual, expected)

@@ -79,14 +79,17 @@ func (service *Service) getOverview(current call) (any, error) {
 		Cursor: parameters.Get("cursor"), MaxCount: maxListedCount,
 	}
 	overview, isProducer := Overview{Guests: []Guest{}}, current.claims.Role == auth.Producer
-	if err := service.useBoard(func(state *board.Board) (err error) {
+	var snapshot board.QuestionSnapshot
+	_ = service.useBoard(func(state *board.Board) error {
 		overview.AcceptsQuestions, overview.Polls, overview.SentQuestions = state.AcceptsQuestions(), state.ListPolls(), state.ListSentQuestions()
 		if isProducer {
 			overview.Guests, overview.CaptionSources = listGuests(state), state.ListSources(time.Now().UnixMilli())
 		}
-		overview.QuestionPage, err = state.SearchQuestions(search)
-		return err
-	}); err != nil {
+		snapshot = state.CopyQuestions()
+		return nil
+	})
+	var err error
+	if overview.QuestionPage, err = snapshot.SearchQuestions(search); err != nil {
 		return nil, convertToProblem(err)
 	}
 	for _, questions := range [][]board.QuestionStatus{overview.Questions, overview.SentQuestions} {
@@ -193,14 +196,45 @@ func (service *Service) confirmTotals(state *board.Board) {
 	}
 }
 
-// dismissRemovedQuestions dismisses the named questions of the people whom a producer has removed. It needs the mutex.
-func (service *Service) dismissRemovedQuestions(state *board.Board, snapshot *control.Snapshot) {
+// dismissalInput identifies all that the result of dismissAllRemovedQuestions depends on.
+type dismissalInput struct {
+	control     *control.Snapshot
+	board       *board.Board
+	changeCount int
+}
+
+// dismissAllRemovedQuestions is dismissRemovedQuestions for all questions, unless its input equals previous, which it replaces.
+// It holds the mutex only for their copy and for each dismissal.
+func (service *Service) dismissAllRemovedQuestions(snapshot *control.Snapshot, previous *dismissalInput) {
 	if snapshot.GetRevokedCount() == 0 {
 		return
 	}
-	for _, question := range state.ListQuestions(func(question board.QuestionStatus) bool {
-		return question.Subject != "" && question.State != board.Dismissed && snapshot.IsRevoked(question.Subject)
-	}) {
+	var questions board.QuestionSnapshot
+	_ = service.useBoard(func(state *board.Board) error {
+		if input := (dismissalInput{snapshot, state, state.CountQuestionChanges()}); input != *previous {
+			questions, *previous = state.CopyQuestions(), input
+		}
+		return nil
+	})
+	for _, question := range questions.ListQuestions(func(question board.QuestionStatus) bool { return needsDismissal(question, snapshot) }) {
+		_ = service.useBoard(func(state *board.Board) error {
+			current, _ := state.FindQuestion(question.ID) // One that was erased after the copy has no author.
+			service.dismissRemovedQuestions(state, snapshot, current)
+			return nil
+		})
+	}
+}
+
+func needsDismissal(question board.QuestionStatus, snapshot *control.Snapshot) bool {
+	return question.Subject != "" && question.State != board.Dismissed && snapshot.IsRevoked(question.Subject)
+}
+
+// dismissRemovedQuestions dismisses those of questions that name a person whom a producer has removed. It needs the mutex.
+func (service *Service) dismissRemovedQuestions(state *board.Board, snapshot *control.Snapshot, questions ...board.QuestionStatus) {
+	for _, question := range questions {
+		if !needsDismissal(question, snapshot) {
+			continue
+		}
 		record, _ := state.PrepareDecision(question.ID, board.Dismissed, nil, time.Now().UnixMilli()) // A known question can always be dismissed.
 		state.ApplyRecord(record)
 		_, _ = service.config.Store.GetCurrentLog().AppendRecord(record, textlog.Immediate) // With a full log, each server still dismisses it in memory.

@@ -30,6 +30,10 @@ func (service *Service) Run(ctx context.Context) {
 		service.repeatWhileReady(ctx, audienceInterval, func(snapshot *control.Snapshot) { service.endRemovedGuests(ctx, snapshot) })
 	})
 	tasks.Go(func() {
+		var previous dismissalInput
+		service.repeatWhileReady(ctx, audienceInterval, func(snapshot *control.Snapshot) { service.dismissAllRemovedQuestions(snapshot, &previous) })
+	})
+	tasks.Go(func() {
 		for timeutil.SleepUnlessDone(ctx, audienceInterval) {
 			if snapshot := service.config.GetControl(); snapshot != nil {
 				service.removeFileSpeakers(ctx, snapshot)
@@ -50,7 +54,9 @@ func (service *Service) Run(ctx context.Context) {
 				totalsTime = time.Now()
 			}
 			if time.Since(audienceTime) >= audienceInterval {
-				service.dismissRemovedQuestions(state, snapshot)
+				// The questions that others see must not wait for dismissAllRemovedQuestions.
+				service.dismissRemovedQuestions(state, snapshot, state.ListPublishedQuestions()...)
+				service.dismissRemovedQuestions(state, snapshot, state.ListSentQuestions()...)
 				audienceItems, audienceTime = state.ListAudienceItems(), time.Now()
 				previousItems := speakerItems
 				speakerItems = state.ListSpeakerItems()

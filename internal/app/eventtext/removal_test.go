@@ -104,3 +104,32 @@ func TestOverviewWaitsUntilTheLogHasCaughtUp(t *testing.T) {
 		t.Errorf("the overview is %+v, expected an error before any other server has answered", overview)
 	}
 }
+
+func TestRemovalAlsoDismissesQuestionsAndUndoesDecisionsThatArriveLater(t *testing.T) {
+	service, invitation := newServiceWithInvitation(t, board.Ended)
+	snapshot := control.NewSnapshot("q3", true, control.Action{Kind: control.RevokeSubject, Text: authorSubject})
+	var previous dismissalInput
+	checkState := func(id board.ID, expected board.QuestionState) {
+		t.Helper()
+		for range 2 { // The second pass reads the dismissals of the first.
+			service.dismissAllRemovedQuestions(snapshot, &previous)
+		}
+		testutil.CheckNoError(t, service.useBoard(func(state *board.Board) error {
+			question, err := state.FindQuestion(id)
+			if question.State != expected {
+				t.Errorf("the question is %+v, expected the state %s", question, expected)
+			}
+			return err
+		}))
+	}
+	checkState(invitation.QuestionID, board.Dismissed)
+	for subject, expected := range map[string]board.QuestionState{authorSubject: board.Dismissed, "ann@example.com": board.Pending} {
+		question := board.Question{Text: "And then?", Subject: subject}
+		_ = service.saveRecord(newCanceledContext(t), func(state *board.Board) ([]byte, error) { return state.PrepareQuestion(&question, "0123456789abcdef") }) // checkState finds it.
+		checkState(question.ID, expected)
+	}
+	_ = service.saveRecord(newCanceledContext(t), func(state *board.Board) ([]byte, error) { // The result is an error of the context.
+		return state.PrepareDecision(invitation.QuestionID, board.Answered, nil, 1)
+	})
+	checkState(invitation.QuestionID, board.Dismissed)
+}

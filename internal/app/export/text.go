@@ -101,7 +101,7 @@ func formatCueTime(offset time.Duration) string {
 // listQuestionRows gives times only to the minute, which makes an anonymous question harder to match with a proxy's log.
 func listQuestionRows(state *board.Board) [][]string {
 	rows := [][]string{{"time_utc", "question", "name", "subject", "state", "votes"}}
-	for _, question := range state.ListQuestions(func(board.QuestionStatus) bool { return true }) {
+	for _, question := range state.CopyQuestions().ListQuestions(func(board.QuestionStatus) bool { return true }) {
 		askTime := time.UnixMilli(question.Time).UTC().Format("2006-01-02 15:04")
 		rows = append(rows, []string{askTime, question.Text, question.Name, question.Subject, string(question.State), strconv.Itoa(question.VoteCount)})
 	}

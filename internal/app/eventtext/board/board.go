@@ -37,7 +37,11 @@ type Board struct {
 	sources   map[string]*sourceRecord
 	settings  settingsRecord
 	questions map[ID]*questionRecord
-	decisions decisionMap
+	// questionRows has the values of questions in the order of arrival.
+	questionRows []questionRow
+	// questionChangeCount counts the records of questions and of their decisions.
+	questionChangeCount int
+	decisions           decisionMap
 	// speakerDecisions has Published for sending a question to the speakers, and Dismissed for withdrawing it.
 	speakerDecisions decisionMap
 	polls            map[ID]*pollRecord
@@ -75,8 +79,15 @@ func (board *Board) ApplyRecord(payload []byte) {
 	applyIfKind(sourceKind, payload, board.applySourceReport)
 	applyIfKind(settingsKind, payload, board.applySettings)
 	applyIfKind(questionKind, payload, board.applyQuestion)
-	applyIfKind(decisionKind, payload, board.decisions.addDecision)
-	applyIfKind(speakerListKind, payload, board.speakerDecisions.addDecision)
+	applyIfKind(decisionKind, payload, func(added *decisionRecord) {
+		board.decisions.addDecision(added)
+		board.questionChangeCount++
+		board.updateQuestionRow(added.ID)
+	})
+	applyIfKind(speakerListKind, payload, func(added *decisionRecord) {
+		board.speakerDecisions.addDecision(added)
+		board.updateQuestionRow(added.ID)
+	})
 	applyIfKind(pollKind, payload, board.applyPoll)
 	applyIfKind(pollStateKind, payload, board.applyPollState)
 	applyIfKind(totalKind, payload, func(added *totalRecord) { board.totals[*added] = true })

@@ -51,7 +51,7 @@ func (state *fixture) addPoll(text string, options ...string) ID {
 }
 
 func listAllQuestions(state *Board) []QuestionStatus {
-	return state.ListQuestions(func(QuestionStatus) bool { return true })
+	return state.CopyQuestions().ListQuestions(func(QuestionStatus) bool { return true })
 }
 
 func TestAnyOrderAndDuplicatesCountEachPersonOnce(t *testing.T) {

@@ -81,7 +81,7 @@ func (board *Board) PrepareDecision(id ID, state QuestionState, seenRevision *in
 	case state != Published || question.State == Published:
 	case seenRevision != nil && *seenRevision < question.Revision:
 		return nil, fmt.Errorf("%w: the question was %s in the meantime", ErrConflict, question.State)
-	case len(board.listPublishedQuestions()) >= MaxPublishedCount:
+	case len(board.ListPublishedQuestions()) >= MaxPublishedCount:
 		return nil, fmt.Errorf("%w: %d questions are published, which is the limit. Mark one as answered first", ErrConflict, MaxPublishedCount)
 	}
 	now = max(now, board.getSendTime(id)+1) // isSent compares the two times.

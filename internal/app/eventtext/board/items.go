@@ -91,7 +91,7 @@ func (board *Board) ListAudienceItems() (items []livetext.Item) {
 	for _, poll := range board.listShownPolls() {
 		index.Polls, items = append(index.Polls, newPollEntry(poll)), append(items, newItem(poll.ID.String(), contentItem{Text: poll.Text, Options: poll.Options}))
 	}
-	for _, question := range board.listPublishedQuestions() {
+	for _, question := range board.ListPublishedQuestions() {
 		index.QuestionIDs, index.VoteCounts = append(index.QuestionIDs, question.ID), append(index.VoteCounts, question.VoteCount)
 		items = append(items, newItem(question.ID.String(), contentItem{Text: question.Text, Name: question.Name}))
 	}

@@ -37,11 +37,14 @@ type Question struct {
 	Time    int64  `json:"time"`
 }
 
+// questionRecord is immutable once the board has it.
 type questionRecord struct {
 	Question
 	voteKey
 	// searchText is the foldText of Text and Name.
 	searchText string
+	// rowIndex is the index in Board.questionRows.
+	rowIndex int
 }
 
 // QuestionStatus is a question and what has happened to it.
@@ -63,9 +66,16 @@ type settingsRecord struct {
 
 func (board *Board) applyQuestion(added *questionRecord) {
 	board.addVoteKey(added.ID, added.voteKey)
+	board.questionChangeCount++
 	if old := board.questions[added.ID]; old == nil || added.Text == "" || old.Text != "" && added.Time < old.Time {
 		added.searchText = foldText(added.Text + "\n" + added.Name)
+		if old == nil {
+			added.rowIndex, board.questionRows = len(board.questionRows), append(board.questionRows, questionRow{})
+		} else {
+			added.rowIndex = old.rowIndex
+		}
 		board.questions[added.ID] = added
+		board.updateQuestionRow(added.ID)
 	}
 }
 
@@ -133,18 +143,8 @@ func compareQuestionTimes(left, right QuestionStatus) int {
 	return cmp.Or(cmp.Compare(left.Time, right.Time), slices.Compare(left.ID[:], right.ID[:]))
 }
 
-// ListQuestions returns the questions for which isSelected is true, the oldest first.
-func (board *Board) ListQuestions(isSelected func(question QuestionStatus) bool) (questions []QuestionStatus) {
-	for id := range board.questions {
-		if question, err := board.FindQuestion(id); err == nil && isSelected(question) {
-			questions = append(questions, question)
-		}
-	}
-	slices.SortFunc(questions, compareQuestionTimes)
-	return questions
-}
-
-func (board *Board) listPublishedQuestions() (questions []QuestionStatus) {
+// ListPublishedQuestions returns the questions that attendees see, the oldest first.
+func (board *Board) ListPublishedQuestions() (questions []QuestionStatus) {
 	for id, decisions := range board.decisions {
 		if decisions.getState() != Published {
 			continue

@@ -62,6 +62,8 @@ func foldText(text string) string {
 type sortKey struct {
 	rank, time int64
 	id         ID
+	// index is that in a QuestionSnapshot. It is no part of the order or of a cursor.
+	index int
 }
 
 const cursorFormat = "%d.%d.%s"
@@ -81,12 +83,13 @@ func compareSortKeys(left, right sortKey) int {
 	return slices.Compare(left.id[:], right.id[:])
 }
 
-func (board *Board) getSortKey(record *questionRecord, order QuestionOrder) sortKey {
-	key := sortKey{time: record.Time, id: record.ID}
+func (snapshot QuestionSnapshot) getSortKey(index int, order QuestionOrder) sortKey {
+	record, status := snapshot.rows[index].record, snapshot.rows[index].status
+	key := sortKey{time: record.Time, id: record.ID, index: index}
 	if order == NewestFirst {
 		key.rank = -record.Time
-	} else if votes := board.tallies[record.ID]; order == MostVotesFirst && votes != nil {
-		key.rank = -int64(votes.counts[1])
+	} else if order == MostVotesFirst && status != nil {
+		key.rank = -int64(status.VoteCount)
 	}
 	return key
 }
@@ -105,7 +108,7 @@ func (search *QuestionSearch) validate(words []string) error {
 }
 
 // SearchQuestions takes one pass over the questions, and memory for two pages. It reads neither a subject nor a voter.
-func (board *Board) SearchQuestions(search QuestionSearch) (page QuestionPage, err error) {
+func (snapshot QuestionSnapshot) SearchQuestions(search QuestionSearch) (page QuestionPage, err error) {
 	words := strings.Fields(foldText(search.Query))
 	var cursor sortKey
 	if err = search.validate(words); err == nil && search.Cursor != "" {
@@ -122,17 +125,28 @@ func (board *Board) SearchQuestions(search QuestionSearch) (page QuestionPage, e
 		slices.SortFunc(keys, compareSortKeys)
 		keys, isFull = keys[:min(len(keys), search.MaxCount)], len(keys) >= search.MaxCount
 	}
-	for id, record := range board.questions {
+	// The questions arrive nearly in the order of their times, so in this direction few keys replace one on the page.
+	rows, pendingCount := slices.All(snapshot.rows), 0
+	if search.Order == NewestFirst {
+		rows = slices.Backward(snapshot.rows)
+	}
+	for index, row := range rows {
+		record := row.record
 		if record.Text == "" {
 			continue
 		}
-		state := board.getQuestionState(id)
-		page.QuestionCounts[state]++
+		state := Pending
+		if row.status != nil {
+			state = row.status.State
+			page.QuestionCounts[state]++
+		} else {
+			pendingCount++ // Nearly all questions come here, which saves their access to the map.
+		}
 		if search.State != "" && state != search.State || slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(record.searchText, word) }) {
 			continue
 		}
 		page.MatchCount++
-		if key := board.getSortKey(record, search.Order); search.Cursor != "" && compareSortKeys(key, cursor) <= 0 {
+		if key := snapshot.getSortKey(index, search.Order); search.Cursor != "" && compareSortKeys(key, cursor) <= 0 {
 			page.Offset++
 		} else if !isFull || compareSortKeys(key, keys[search.MaxCount-1]) < 0 {
 			if keys = append(keys, key); len(keys) == 2*search.MaxCount {
@@ -140,10 +154,11 @@ func (board *Board) SearchQuestions(search QuestionSearch) (page QuestionPage, e
 			}
 		}
 	}
-	keepFirstKeys()
+	if keepFirstKeys(); pendingCount > 0 {
+		page.QuestionCounts[Pending] += pendingCount
+	}
 	for _, key := range keys {
-		question, _ := board.FindQuestion(key.id) // The pass has found it.
-		page.Questions = append(page.Questions, question)
+		page.Questions = append(page.Questions, snapshot.rows[key.index].getStatus())
 	}
 	if page.Offset+len(keys) < page.MatchCount {
 		last := keys[len(keys)-1]

@@ -44,7 +44,7 @@ func newBoardWithQuestions(tb testing.TB, count int) *Board {
 func readAllPages(t *testing.T, state *Board, search QuestionSearch, handlePage func(page QuestionPage)) (questions []QuestionStatus) {
 	t.Helper()
 	for {
-		page, err := state.SearchQuestions(search)
+		page, err := state.CopyQuestions().SearchQuestions(search)
 		testutil.CheckNoError(t, err)
 		if handlePage != nil {
 			handlePage(page)
@@ -71,7 +71,7 @@ func TestPagesOfASearchEqualTheSortedMatches(t *testing.T) {
 			{Query: "@example"}: func(QuestionStatus) bool { return false },
 		} {
 			search.Order, search.MaxCount = order, 35
-			expected, offset := state.ListQuestions(isMatch), 0
+			expected, offset := state.CopyQuestions().ListQuestions(isMatch), 0
 			slices.SortStableFunc(expected, compare)
 			actual := readAllPages(t, state, search, func(page QuestionPage) {
 				if page.MatchCount != len(expected) || page.Offset != offset || len(page.Questions) == 0 && offset > 0 || page.QuestionCounts[Pending] != 630 {
@@ -105,7 +105,7 @@ func TestSearchFindsNoErasedQuestion(t *testing.T) {
 	state.askQuestion(Question{Text: "Secret?", Subject: "eve", Name: "Eve"})
 	state.ApplyRecord(RedactRecord(state.records[1], control.Erasures{control.GetPseudonym("eve"): true}, false))
 	for _, query := range []string{"", "secret", "eve"} {
-		if page, err := state.SearchQuestions(QuestionSearch{Query: query, MaxCount: 1}); err != nil || page.MatchCount > 0 || len(page.QuestionCounts) > 0 {
+		if page, err := state.CopyQuestions().SearchQuestions(QuestionSearch{Query: query, MaxCount: 1}); err != nil || page.MatchCount > 0 || len(page.QuestionCounts) > 0 {
 			t.Errorf("the result for %q is %+v with the error %v, expected no question", query, page, err)
 		}
 	}
@@ -115,7 +115,7 @@ func TestSearchIgnoresLetterCaseAndAccents(t *testing.T) {
 	state := newFixture(t)
 	state.askQuestion(Question{Text: "Zürich, Hauptstraße, Malaga, ガス?", Subject: "zoe", Name: "Zoe\u0308"})
 	for query, expected := range map[string]int{"zurich": 1, "ZÜRICH": 1, "zu\u0308rich": 1, "málaga": 1, "STRASSE": 1, "zoë": 1, "ガス": 1, "カス": 0, "zarich": 0} {
-		if page, err := state.SearchQuestions(QuestionSearch{Query: query, MaxCount: 1}); err != nil || page.MatchCount != expected {
+		if page, err := state.CopyQuestions().SearchQuestions(QuestionSearch{Query: query, MaxCount: 1}); err != nil || page.MatchCount != expected {
 			t.Errorf("%q has %d matches with the error %v, expected %d", query, page.MatchCount, err, expected)
 		}
 	}
@@ -125,7 +125,7 @@ func TestInvalidSearchNamesItsParameter(t *testing.T) {
 	for expected, search := range map[string]QuestionSearch{
 		"state is": {State: "new"}, "sort is": {Order: "name"}, "cursor is": {Cursor: "1.2.x"}, "21 words": {Query: strings.Repeat("a ", 21)},
 	} {
-		_, err := New().SearchQuestions(search)
+		_, err := New().CopyQuestions().SearchQuestions(search)
 		testutil.CheckError(t, err, expected)
 	}
 }
@@ -133,11 +133,16 @@ func TestInvalidSearchNamesItsParameter(t *testing.T) {
 func BenchmarkSearchQuestions(b *testing.B) {
 	for _, count := range []int{10, 20_000, MaxQuestionCount} {
 		state := newBoardWithQuestions(b, count)
+		b.Run(fmt.Sprint(count, "/copy"), func(b *testing.B) {
+			for b.Loop() {
+				state.CopyQuestions()
+			}
+		})
 		for name, search := range map[string]QuestionSearch{"oldest": {}, "votes": {Order: MostVotesFirst}, "words": {Query: "budget ann"}} {
 			search.MaxCount = 100
 			b.Run(fmt.Sprint(count, "/", name), func(b *testing.B) {
 				for b.Loop() {
-					_, _ = state.SearchQuestions(search) // The tests check the result.
+					_, _ = state.CopyQuestions().SearchQuestions(search) // The tests check the result.
 				}
 			})
 		}

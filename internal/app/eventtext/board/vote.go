@@ -75,6 +75,7 @@ func (board *Board) applyVote(vote voteRecord) {
 		votes.pseudonyms[vote.voters[0]] = vote.pseudonym
 		board.matchPseudonym(vote.target, vote.voters[0])
 	}
+	board.updateQuestionRow(vote.target)
 }
 
 func (board *Board) getOrAddTally(target ID) *tally {

@@ -36,6 +36,7 @@ func (board *Board) applyVoterLink(link *voterLink) { board.addVoterLink(*link, 
 func (board *Board) addVoterLink(link voterLink, isRecorded bool) {
 	board.voterLinks[link] = isRecorded
 	board.getOrAddTally(link.Target).uniteVoters([]voterID{voterID(link.Voters[0]), voterID(link.Voters[1])})
+	board.updateQuestionRow(link.Target)
 }
 
 // matchPseudonym links id to the ID under another key of target that has the same pseudonym. A wrong key yields one that nobody has.

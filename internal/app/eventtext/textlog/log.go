@@ -216,18 +216,21 @@ func (log *Log) getVectors() (held, own Vector) {
 	return maps.Clone(log.held), Vector{log.origin: log.held[log.origin]}
 }
 
-// encodeEntries returns the records after from and within limit, up to about maxBytes.
-func (log *Log) encodeEntries(from, limit Vector, maxBytes int) (entries [][]byte) {
+// encodeEntries returns the records after from and within limit, up to about maxBytes. hasMore is true if that has cut them off.
+func (log *Log) encodeEntries(from, limit Vector, maxBytes int) (entries [][]byte, hasMore bool) {
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
 	log.loadFile()
 	for _, origin := range slices.Sorted(maps.Keys(limit)) {
-		for index := from[origin]; index < min(limit[origin], log.held[origin]) && maxBytes > 0; index++ {
+		for index := from[origin]; index < min(limit[origin], log.held[origin]); index++ {
+			if maxBytes <= 0 {
+				return entries, true
+			}
 			encoded := encodeEntry(entry{origin: origin, index: index, payload: log.records[origin][index]})
 			entries, maxBytes = append(entries, encoded), maxBytes-len(encoded)
 		}
 	}
-	return entries
+	return entries, false
 }
 
 func (log *Log) noteReply(peer string, reply PushReply) {

@@ -39,6 +39,8 @@ const (
 type Push struct {
 	Meeting string   `json:"meeting"`
 	Entries [][]byte `json:"entries"`
+	// HasMore announces another push right after the reply, which therefore does not wait for the disk. A caption can be in the last.
+	HasMore bool `json:"has_more,omitempty"`
 	// IsCatchUpQuery asks only for PushReply.Held and PushReply.IsCaughtUp, and creates no log.
 	IsCatchUpQuery bool `json:"is_catch_up_query,omitempty"`
 	// RequestsHoldings asks only for PushReply.Holdings.
@@ -58,7 +60,7 @@ type PushReply struct {
 	Holdings Holdings `json:"holdings,omitempty"`
 }
 
-// HandlePush adds the records of push, and waits up to diskTimeout until they are durable.
+// HandlePush adds the records of push, and unless it has Push.HasMore waits up to diskTimeout until they are durable.
 func (store *Store) HandlePush(ctx context.Context, push Push) (reply PushReply, err error) {
 	if push.IsCatchUpQuery {
 		return store.answerCatchUpQuery(push.Meeting), nil
@@ -83,7 +85,7 @@ func (store *Store) HandlePush(ctx context.Context, push Push) (reply PushReply,
 		if reply.Closure.IsClosed {
 			reply.Held = maps.Clone(log.held) // A seal needs all records from before the closure.
 		}
-		return reply.Durable.includesVector(expected)
+		return push.HasMore || reply.Durable.includesVector(expected)
 	})
 	return reply, err
 }
@@ -218,7 +220,7 @@ func (sender *sender) hasSaved(log *Log, limit Vector) bool {
 func (sender *sender) sendPush(ctx context.Context, log *Log, limit Vector) error {
 	push := Push{Meeting: log.meeting}
 	if previous, isKnown := sender.replies[log.meeting]; isKnown && !previous.Held.includesVector(limit) {
-		if push.Entries = log.encodeEntries(previous.Held, limit, maxPushBytes); len(push.Entries) == 0 {
+		if push.Entries, push.HasMore = log.encodeEntries(previous.Held, limit, maxPushBytes); len(push.Entries) == 0 {
 			return errors.New("the log no longer holds the records to send")
 		}
 	}

@@ -1,6 +1,7 @@
 package textlog
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"log/slog"
@@ -76,5 +77,28 @@ func TestBulkRecordsShareOnePushPerIntervalAndDelayNoImmediateRecord(t *testing.
 		synctest.Wait()
 		appendRecord(Immediate)
 		checkPeersAfter(batchInterval)
+	})
+}
+
+func TestImmediateRecordBehindManyPushesWaitsForNoDisk(t *testing.T) {
+	runClusterWithUrgency(t, Bulk, func(t *testing.T, cluster *testCluster) {
+		const pushCount, payloadBytes, maxDelay = 50, 512, 4 * batchInterval
+		time.Sleep(settleDuration)
+		log := cluster.getServer("a").GetCurrentLog()
+		for range pushCount * maxPushBytes / payloadBytes {
+			_, err := log.AppendRecord(bytes.Repeat([]byte{'q'}, payloadBytes), Bulk)
+			testutil.CheckNoError(t, err)
+		}
+		index, err := log.AppendRecord([]byte("caption"), Immediate)
+		testutil.CheckNoError(t, err)
+		ctx, cancel := context.WithTimeout(t.Context(), maxDelay)
+		defer cancel()
+		testutil.CheckNoError(t, log.WaitUntilSaved(ctx, index))
+		<-ctx.Done()
+		for _, name := range serverNames {
+			if count := cluster.getServer(name).GetCurrentLog().CountRecords(); count != index+1 {
+				t.Errorf("server %s has %d records after %v, expected %d", name, count, maxDelay, index+1)
+			}
+		}
 	})
 }

@@ -60,15 +60,3 @@ func (rescuer *rescuer) needsBudgetForFailoverAudio() bool {
 	audioBytes := failoverAudioDuration.Seconds() * (rescuer.planner.getServerFedAudioRate() + rescueRate)
 	return rescuer.planner.isAudioWithinFloor() && rescuer.budget.GetSpareBytes(rescuer.now, egress.EssentialPriority) < audioBytes
 }
-
-// isRescuedBeforeFeeds reports whether the client's first requests for audio precede the feeds of single members, which take the
-// whole budget while others wait for one. Answers to the members of a site could fill its link.
-func (rescuer *rescuer) isRescuedBeforeFeeds(attendee *client) bool {
-	if attendee.member == nil || attendee.member.IsSuppliedOnLAN() {
-		return false
-	}
-	if rescuer.tracker.HasBacklog() {
-		return rescuer.tracker.PrecedesBacklog(attendee.member)
-	}
-	return !attendee.isServerFed && rescuer.tracker.GetWaitingCount() > rescuer.tracker.GetMemberCount()/2
-}

@@ -127,7 +127,8 @@ func EstimateCapacity(conditions *Conditions) Capacity {
 	burstRate := min(conditions.AudioRate, conditions.FloorRate) + min(conditions.EarningRate, conditions.FloorRate)
 	capacity.Resume = conditions.estimateSendBudget(&capacity, BurstDuration.Seconds()*burstRate)
 	capacity.Plan, capacity.Admission = conditions.divideAllowance(conditions.PlanAllowance, planShare), conditions.estimateAdmissionBudget()
-	if capacity.CanEarn { // Otherwise a cell that has lost its credit would have no room for the copies that earn it.
+	// A cell that has lost its credit needs room for the copies that earn it, unless they would barely pass the floor.
+	if capacity.Order != AudioFirst || conditions.PossibleDelivery > earningMargin*ampleCreditRatio*conditions.BreakEvenRate {
 		capacity.Plan.StartRate, capacity.Admission.StartRate = startShare*conditions.FloorRate, admissionShare*startShare*conditions.FloorRate
 	}
 	return capacity

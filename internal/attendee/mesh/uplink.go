@@ -16,6 +16,9 @@ const (
 	uploadPathCount
 )
 
+// The jitter of Wi-Fi spreads the results of trains over one link by up to maxTrainErrorFactor.
+const maxTrainErrorFactor = 3
+
 // uplinkState holds the rates at which this attendee may send, and charges the sent bytes against them.
 type uplinkState struct {
 	*sharedState
@@ -86,6 +89,8 @@ func (uplink *uplinkState) handleTrainMessage(link *peerlink.Link, train *peerli
 		if capacity := uplink.site.prober.HandleResult(uplink.now, result); capacity > 0 && !uplink.site.prober.IsRunning() {
 			if rate := uplink.site.controller.GetMeasuredRate(); rate > 0 && uplink.isOnLAN() && uplink.site.prober.HasLoss() {
 				capacity = min(capacity, rate)
+			} else if !uplink.site.prober.IsWindowLimited && capacity > rate && capacity < maxTrainErrorFactor*rate {
+				capacity = (rate + capacity) / 2 // A low rate is measured again, so the luckiest train would otherwise stay.
 			}
 			uplink.site.prober.ApplyCapacity(uplink.now, &uplink.site.controller, capacity)
 		}

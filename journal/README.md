@@ -109,6 +109,8 @@ Each file of `decisions/` gives one problem, the options that were tried with th
 - [The picture on uplinks of 1 Mbit/s](decisions/slow-uplinks.md)
 - [The testbed on real sockets](decisions/socket-testbed.md)
 - [A stall is not congestion](decisions/stalls-and-congestion.md)
+- [The trees of a large LAN](decisions/large-lan-trees.md)
+- [Good sessions in the producer's report](decisions/good-sessions-in-the-report.md)
 - [What makes a run on sockets valid](decisions/testbed-lag.md)
 - [The sockets driver](decisions/sockets-driver.md)
 - [Speaker IDs](decisions/speaker-ids.md)

@@ -27,6 +27,8 @@ type copyAllowance struct {
 	isExhausted bool
 	nextRound   clock.Instant
 	interval    time.Duration
+	// retryTime is 0 unless the last round was unpaid.
+	retryTime clock.Instant
 }
 
 // getDepthLimit returns the most hops in the LAN of own before it is worth a copy of its own.
@@ -69,6 +71,14 @@ func (placement *placement) shortenLAN(base *node) bool {
 	return !base.isLocal
 }
 
+// NoteUnpaidPadding tells that the budget had no room for the member's probe. Its round then shows nothing about the site's link,
+// and is repeated once the cell has credit.
+func (member *Member) NoteUnpaidPadding(now clock.Instant) {
+	if member.site != nil && slices.Contains(member.site.copies.pending, member.id) {
+		member.site.copies.retryTime = now.Add(minSiteProbeInterval)
+	}
+}
+
 // probeForCopies takes the result of the member's probe from report, and starts a round of probes that is due. A round that
 // passes also ends the site's congestion.
 func (sites *siteLevels) probeForCopies(member *Member, report *wire.Report) {
@@ -79,6 +89,9 @@ func (sites *siteLevels) probeForCopies(member *Member, report *wire.Report) {
 			copies.provenCount, copies.interval, copies.nextRound, own.congestionEnd = copies.testedCount, 0, now, min(own.congestionEnd, now)
 		}
 	}
+	if copies.retryTime != 0 && now >= copies.retryTime && !sites.capacity.budget.limits.IsOnFloor {
+		copies.interval, copies.nextRound = 0, now
+	}
 	if !copies.isExhausted && !member.IsSiteCongested(now) || now < copies.nextRound || member.AreRescuesSuspended(now) {
 		return
 	}
@@ -87,6 +100,7 @@ func (sites *siteLevels) probeForCopies(member *Member, report *wire.Report) {
 	step := min(max(flowingCount, 1), maxCopyStep)
 	copies.interval = min(max(2*copies.interval, minSiteProbeInterval), maxCopyProbeInterval)
 	copies.testedCount, copies.pending, copies.isExhausted, copies.nextRound = flowingCount+step, nil, false, now.Add(copies.interval)
+	copies.retryTime = 0
 	start := sites.topology.random.IntN(len(own.members))
 	for offset := 0; offset < len(own.members) && len(copies.pending) < int(probesPerCopy*step); offset++ {
 		if prober := own.members[(start+offset)%len(own.members)]; prober.level == stripe.FullLevel && prober.isAvailable(now) {

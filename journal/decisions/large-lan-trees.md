@@ -1,0 +1,59 @@
+# The trees of a large LAN
+
+An office of 4,200 had a quarter of its main video after Go live (n-office11), and the pages that a full office relay could not supply lost a tenth of theirs.
+The guess was that merged subtrees needed rebalancing. A dump of each site's depths, and of each event that the tracker took for a loss, showed other causes.
+
+All figures are simulated, one run each, with the allocator as it was before it became the default. **Office** is `office-4200 --scale 0.45`: 1,890 members in two cells, for 16 s from Go live.
+
+## A first transmission counted as a loss
+
+A cell's tick queues directives and then resends the overdue ones. A new directive had the send time of its predecessor, so it was "resent" before it was ever sent, and each resend counts as a loss on the site's link.
+Only members on UDP count, so the 12% of agents in the office gave 1,551 false losses during its joins. When a cell adopted a group, 150 came in one tick and marked a line of 1 Gbit/s as full.
+That verdict forbids further copies and most moves, and it lasted over 20 s. The release has the same error.
+
+| Office | Main video, % |
+| --- | --- |
+| Before | 65.2 |
+| A directive is overdue only after it was sent | 91.0 |
+
+## Video took other paths than the audio
+
+Only the audio's tree is kept shallow, and video was meant to follow it. In a burst of joins, a third of the members had their video from somebody else, up to 13 hops deep, and 15 s passed until the trees were alike.
+
+| Why it did not follow | Correction |
+| --- | --- |
+| The supplier of the audio was still at a lower level. | The stripe is pulled through it, if its downlink accepts that. |
+| That supplier had the upload for audio only. | The audio moves to one that can carry both, and prefers such a one from the start. |
+| The audio had a copy of its own, and the video hung below leaves of another tree. | That video gets a copy beyond seven hops, as new subtrees always did. |
+
+The first two together took 840 members from 92.1% to 96.9% of their main video in the 10 s after Go live, and `office-wifi` from 97.7% to 98.2%. With the third the 840 had 89.0%, through one second after the pause of three relays,
+and the office 87.7%. Single runs of this size differ by several points, so the depths are the better evidence: the trees are now alike within 6 s of the joins.
+
+**A first version overflowed the stack.** It placed the supplier's stripe by the general search, which could return to the member. The pull now only climbs the audio's tree.
+
+## Copies were merged while probes could not pass
+
+Before Go live, the floor cannot pay for the probes of a large office. Each refusal counted as a failed probe and doubled the interval, so the proof came 16 s after Go live.
+Meanwhile the tracker merged 12 unproven entries into 5, since a depth of seven was allowed.
+
+- A round that the budget did not pay for is repeated once the cell has credit. Repeating it every 3 s regardless also worked, but spends the floor just before Go live.
+- A copy that already enters stays while it keeps its subtree within four hops, unless the link is congested or the server busy. A new one still needs a proof.
+
+## Agents beside a full office relay
+
+Without mDNS, a dozen agents on Wi-Fi of 32 Mbit/s supply the pages for which the relay has no room. Half of them reported 50 Mbit/s, got nine children, and lost packets at each key frame.
+
+| Cause of the overestimate | Correction |
+| --- | --- |
+| An agent below a page measured over a data channel, whose [short flights](sites-of-pages.md#not-kept-a-better-measure-of-the-lans-rate) jitter compresses. | It displaces a page below the relay, and measures over UDP where it can. |
+| An unmeasured agent got the site's last rate, which was a page's. | It gets at most the default. |
+| A rate under eight copies is measured again every 8 s, so the luckiest train stayed. | A rise by less than a factor of three counts half. |
+
+| `full-office-relay`, seeds 201 to 203 | Office's main video, % |
+| --- | --- |
+| Before, with the earlier policy | 89.8, 92.0, 84.8 |
+| The allocator and all but the last correction | 97.3, 95.5, 91.7 |
+| All | 96.1, 95.8, 94.7; seed 204: 93.3 |
+
+Egress rises by two points, to about 7.5%, since the server feeds the pages that the agents no longer take. Raising the relay's utilization from 0.6 would avoid that, and was not tried: it lengthens each key frame's queue.
+The pages' own estimate stays too high on Wi-Fi. A true one would make the tracker plan such an office as homes, since 30% of it is under two copies.

@@ -83,3 +83,22 @@ func TestLANTakesCopiesForItsDepthOnlyAfterProbesOfItsLink(t *testing.T) {
 		})
 	}
 }
+
+// The signals of a dial cross the site's link, which a narrow office fills as its members join.
+func TestOneFailedDialDoesNotSeparatePagesThatHaveJustReachedEachOther(t *testing.T) {
+	const pageCount = 6
+	meeting := newCell(t, 1, 50e6)
+	meeting.hasPages = true
+	for index := range pageCount {
+		meeting.addPeer(wire.Symmetric, "shop", 25e6)
+		meeting.peers[index].report.SiteRate, meeting.peers[index].report.SiteRoundTrip = 50e6/8, 10*time.Millisecond
+	}
+	meeting.runTicks(20)
+	last := meeting.peers[pageCount-1]
+	if !meeting.tracker.HandleFault(meeting.now, last.member, wire.Fault{Supplier: last.suppliers[stripe.Base], Stripes: stripe.GetMask(stripe.Base), Reason: wire.UnreachableFault}) {
+		t.Fatal("the fault is not current, expected a page as the supplier")
+	}
+	if meeting.runTicks(1); meeting.countServerCopies(stripe.Base) != 1 {
+		t.Errorf("audio enters %d times, expected once", meeting.countServerCopies(stripe.Base))
+	}
+}

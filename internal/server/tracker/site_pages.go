@@ -30,10 +30,12 @@ func (own *node) isPagePair() bool {
 	return own.member.profile.IsPage && own.parent != nil && !own.isEntry() && own.parent.member.profile.IsPage
 }
 
-// confirmPagePairing records a link between two pages that has outlasted its dial.
+// confirmPagePairing records a link between two pages that has outlasted its dial. Where there has been no agent, any round trip that
+// the member has measured in this cell shows such a link.
 func (sites *siteRegistry) confirmPagePairing(member *Member) {
 	base := &member.nodes[stripe.Base]
-	if base.isPagePair() && member.pathKind != unmeasuredPath && sites.topology.now.Sub(base.attachTime) >= provenChannelAge {
+	hasOnlyMetPages := !member.subnet.hasHadAgent && !member.hasPlayedBeforeJoin
+	if base.isPagePair() && member.pathKind != unmeasuredPath && (hasOnlyMetPages || sites.topology.now.Sub(base.attachTime) >= provenChannelAge) {
 		member.subnet.pagePairing = workingPairing
 	}
 }

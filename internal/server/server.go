@@ -26,7 +26,7 @@ import (
 const HandshakeRetryInterval = 50 * time.Millisecond
 
 // HandshakeTimeout is how long a driver lets a handshake wait. It is the longest dial timeout of an attendee.
-const HandshakeTimeout = 15 * time.Second
+const HandshakeTimeout = egress.HandshakeTimeout
 
 // HandshakeTicket is one connection's position in the queue of handshakes.
 type HandshakeTicket struct {

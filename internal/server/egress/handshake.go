@@ -3,6 +3,7 @@ package egress
 import (
 	"net/netip"
 	"slices"
+	"time"
 
 	"example.com/meshrelay/internal/base/clock"
 )
@@ -18,13 +19,18 @@ const (
 	failoverFloorShare = 0.2
 	// ticketTimeout spans several polls of a driver.
 	ticketTimeout = 3 * SlotDuration
+	// HandshakeTimeout is the longest dial timeout of an attendee.
+	HandshakeTimeout = 15 * time.Second
+	// A ticket returns to the end of the queue after maxTicketWait, which leaves its client time for the remaining round trips. In a
+	// longer queue, every grant would go to a client that is about to leave, or has left.
+	maxTicketWait = HandshakeTimeout - 2*time.Second
 )
 
 // HandshakeTicket is one connection's position in the queue of handshakes. The zero value has none yet.
 type HandshakeTicket struct {
 	// Source is the client's address, which the owner sets before the first ReserveHandshake.
 	Source              netip.Addr
-	lastPoll            clock.Instant
+	queueTime, lastPoll clock.Instant
 	isQueued, isGranted bool
 }
 
@@ -38,12 +44,12 @@ type handshakeQueue struct {
 	slotIndex   int64
 }
 
-// expireTickets removes the tickets of closed connections, once in a slot.
+// expireTickets removes the tickets of closed connections and those past maxTicketWait, once in a slot.
 func (queue *handshakeQueue) expireTickets(now clock.Instant) {
 	if slotIndex := int64(now) / int64(SlotDuration); slotIndex > queue.slotIndex {
 		queue.slotIndex, queue.grantedBytes, queue.returnBytes = slotIndex, 0, 0
 		queue.tickets = slices.DeleteFunc(queue.tickets, func(ticket *HandshakeTicket) bool {
-			ticket.isQueued = !ticket.isGranted && now.Sub(ticket.lastPoll) < ticketTimeout
+			ticket.isQueued = !ticket.isGranted && now.Sub(ticket.lastPoll) < ticketTimeout && now.Sub(ticket.queueTime) < maxTicketWait
 			return !ticket.isQueued
 		})
 	}
@@ -54,7 +60,7 @@ func (queue *handshakeQueue) pollTicket(now clock.Instant, ticket *HandshakeTick
 	ticket.lastPoll = now
 	queue.expireTickets(now)
 	if !ticket.isQueued && !ticket.isGranted {
-		ticket.isQueued, queue.tickets = true, append(queue.tickets, ticket)
+		ticket.isQueued, ticket.queueTime, queue.tickets = true, now, append(queue.tickets, ticket)
 	}
 	for len(queue.tickets) > 0 && queue.grantedBytes < roomBytes {
 		if !queue.tickets[0].isGranted {

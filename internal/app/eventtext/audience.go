@@ -78,7 +78,7 @@ func (service *Service) postQuestion(current call) (any, error) {
 	if claims := current.claims; !body.IsAnonymous && !current.control.Erasures[control.GetPseudonym(claims.Subject)] {
 		question.Subject, question.Name = claims.Subject, cmp.Or(claims.Name, claims.Subject)
 	}
-	err := service.saveAudienceRecord(current.request.Context(), func(state *board.Board) ([]byte, error) {
+	err := service.saveRecord(current.request.Context(), func(state *board.Board) ([]byte, error) {
 		return state.PrepareQuestion(&question, cmp.Or(body.Nonce, rand.Text()))
 	})
 	// An earlier attempt can have stored the question on another server, and its author needs the ID to see an invitation.
@@ -111,5 +111,5 @@ func (service *Service) postVote(current call) (any, error) {
 	if !vote.HasRevision {
 		vote.Client = board.UnknownClient
 	}
-	return struct{}{}, service.saveAudienceRecord(current.request.Context(), func(state *board.Board) ([]byte, error) { return state.PrepareVote(vote, now) })
+	return struct{}{}, service.saveRecord(current.request.Context(), func(state *board.Board) ([]byte, error) { return state.PrepareVote(vote, now) })
 }

@@ -61,9 +61,6 @@ type Service struct {
 	queue  *httpapi.WorkQueue
 	limits rateLimits
 
-	// audienceMutex is taken before mutex by questions and votes. Their backlog forms here, so a caption waits behind at most one.
-	audienceMutex sync.Mutex
-
 	mutex  sync.Mutex
 	board  *board.Board
 	cursor textlog.Cursor
@@ -196,21 +193,8 @@ func (service *Service) readRequestTime(current call) (int64, error) {
 
 // saveRecord appends the result of prepare, and returns once it is saved. An error of prepare that is no *httpapi.Problem has the status 400.
 func (service *Service) saveRecord(ctx context.Context, prepare func(state *board.Board) ([]byte, error)) error {
-	return service.saveRecordUsing(ctx, service.useBoard, prepare)
-}
-
-// saveAudienceRecord is saveRecord for a request that the whole audience can send at once.
-func (service *Service) saveAudienceRecord(ctx context.Context, prepare func(state *board.Board) ([]byte, error)) error {
-	return service.saveRecordUsing(ctx, func(use func(state *board.Board) error) error {
-		service.audienceMutex.Lock()
-		defer service.audienceMutex.Unlock()
-		return service.useBoard(use)
-	}, prepare)
-}
-
-func (service *Service) saveRecordUsing(ctx context.Context, useBoard func(use func(state *board.Board) error) error, prepare func(state *board.Board) ([]byte, error)) error {
 	log, index, isAmendment := service.config.Store.GetCurrentLog(), 0, false
-	err := useBoard(func(state *board.Board) error {
+	err := service.useBoard(func(state *board.Board) error {
 		record, err := prepare(state)
 		if err == nil {
 			index, err = log.AppendRecord(record, selectUrgency(record))

@@ -5,6 +5,7 @@ import (
 	"io"
 	"strings"
 	"unicode"
+	"unicode/utf8"
 )
 
 // ByteOrderMark goes before the first cell, and makes Excel read a file as UTF-8.
@@ -13,7 +14,8 @@ const ByteOrderMark = "\ufeff"
 // isFormula reports whether a spreadsheet could evaluate text, after any leading apostrophes.
 func isFormula(text string) bool {
 	text = strings.TrimLeftFunc(text, func(character rune) bool { return character == '\'' || unicode.IsSpace(character) })
-	return strings.IndexAny(text, "=+-@＝＋－＠") == 0
+	first, _ := utf8.DecodeRuneInString(text)
+	return strings.ContainsRune("=+-@＝＋－＠", first)
 }
 
 // EscapeCell prefixes text with an apostrophe if a spreadsheet would evaluate it. Read reverses it.

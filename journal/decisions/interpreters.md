@@ -36,3 +36,45 @@ The page lowers the speakers to 15% while the interpreter talks. An interpreter 
 A wrong guess: the server first dropped an interpreter's digital silence, as it does a speaker's. A page then could not tell a pause from a lost interpreter.
 
 Browsers cannot select among the sound tracks of an MP4, so the export copies the video into one file for each language. That multiplies the replay's disk by one plus the number of languages.
+
+## Six languages nearly fill a manifest
+
+At 48 kbit/s, six interpreters and a speaker leave about 20 bytes of a datagram, so most video digests caused a second manifest, which every attendee received and verified.
+Interpreters' chunks that do not fit now wait for the next manifest, once. Simulated, with 100 attendees and six languages without listeners:
+
+| | Added to an attendee's mean upload of 1,678 kbit/s |
+| --- | --- |
+| A second manifest at once, 84 a second instead of 50 | 53 kbit/s |
+| **Waiting for the next** | 2 to 17 kbit/s, about the noise between runs |
+
+## Results
+
+`bench simulate scenarios/interpreters.yaml --scale 0.2 --warmup 20s`, 1,061 pages, beside the same file without languages. No run has a violation.
+
+| Seed | Egress | Without | Audio | Without | Worst language's interpreter | Main | Without |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 151 | 7.93% | 7.51% | 99.747% | 99.981% | 99.59% | 94.1% | 93.4% |
+| 152 | 7.81% | 7.47% | 99.944% | 99.993% | 99.85% | 95.4% | 96.6% |
+| 153 | 8.08% | 7.62% | 99.876% | 99.983% | 99.90% | 94.0% | 93.2% |
+
+The languages cost under half a point of egress, and a change by 15% of a region costs no audio. **The target of 99.9% for each language is missed.** In seeds 151 and 153, only the four seconds around the loss of a
+server and of the best uploaders are under 99.95%. On sockets, with 65 pages and the earlier egress policy, each language with listeners had at least 99.99%.
+
+### Why a failover loses more audio
+
+The next server pays for the audio from the same reserve, about 2 MB, while a relay's copy has about 900 bytes instead of 300. Small copies for leaves also pass the budget's check when a relay's is refused:
+68% against 34% of the leases in the worst half second. With the fault 9 s after the start of the media, the mean audio of seeds 151, 153, 154 and 155 in 13 s was:
+
+| Variant, none of which is in the code | Audio |
+| --- | --- |
+| As it is | 98.18% |
+| Without languages | 98.90% |
+| Leaves leave 8 kB of the budget to relays | 98.48% |
+| The same, and leaves get excerpts in a shortage | 98.47% |
+| Relays' leases have the priority of seeds | 98.17% |
+| Leaves' requests stop at the reserve of leaves' video, until they have joined the cell | 98.48% |
+| The same for all leaves | 98.96% |
+| That, and the priority of seeds for relays' leases | 99.04% |
+
+Single runs differ by 0.5 points, so only the last two gain clearly. They let the budget pay for some video while it refuses audio, against the promise of audio first. A version that applies only during a failover is the next thing to try,
+and could help meetings without interpreters too.

@@ -57,6 +57,14 @@ func TestCampaignWithStillScreensAndSimultaneousSpeakers(t *testing.T) {
 	}
 }
 
+// The first seed of the range has a large office, which takes minutes.
+func TestCampaignWithInterpreters(t *testing.T) {
+	t.Parallel()
+	for _, failure := range runCampaign(t, campaign.Config{FirstSeed: campaign.FirstInterpreterSeed + 1, SeedCount: 4, Options: getDefaultOptions()}) {
+		t.Error(failure)
+	}
+}
+
 // In these trials a still picture ends between two of its frames, or a turn has one frame.
 func TestProgrammeFollowsTurnsThatEndAbruptly(t *testing.T) {
 	t.Parallel()

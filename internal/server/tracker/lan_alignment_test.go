@@ -36,7 +36,7 @@ func (lan *testLAN) addMember(supplier *Member, siteRate int) *Member {
 
 func (member *Member) getLastMainNode() *node { return &member.nodes[len(member.nodes)-1] }
 
-func TestVideoOnALANTakesThePathOfTheAudio(t *testing.T) {
+func TestVideoOnAProvenLANTakesThePathOfTheAudio(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		// The member takes its audio from a supplier that has no video.
 		supplierRate     int
@@ -49,6 +49,7 @@ func TestVideoOnALANTakesThePathOfTheAudio(t *testing.T) {
 		"supplier on a narrow link":   {50e6, stripe.PictureLevel, 2, 1},
 	} {
 		lan := newTestLAN()
+		lan.entry.site.copies.provenCount = 2
 		supplier := lan.addMember(lan.entry, testCase.supplierRate)
 		supplier.maxLevel = testCase.supplierMaxLevel
 		member := lan.addMember(supplier, 50e6)

@@ -31,6 +31,10 @@ type copyAllowance struct {
 	retryTime clock.Instant
 }
 
+// hasProvenLink reports whether probes have passed since the site's link was last full. Only then is video held to the audio's
+// tree. On a narrow link audio has more entries than video, and the video below each would form a chain.
+func (own *site) hasProvenLink() bool { return own.copies.provenCount > 0 }
+
 // getDepthLimit returns the most hops in the LAN of own before it is worth a copy of its own.
 func (placement *placement) getDepthLimit(own *node) int {
 	site := own.member.site

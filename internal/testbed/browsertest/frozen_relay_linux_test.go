@@ -51,7 +51,9 @@ func TestPagesKeepTheirAudioWhileRelaysFreeze(t *testing.T) {
 	}
 	// The short form may run on a busy machine.
 	count, duration, minAudioShare, maxVideoDelay := min(*pageCount, 4), 8*time.Second, 0.9, time.Duration(math.MaxInt64)
+	seed := uint64(1)
 	if *measureDuration > 0 {
+		seed = rand.Uint64()
 		count, duration, minAudioShare, maxVideoDelay = *pageCount, *measureDuration, 0.999, 3*time.Second
 	}
 	meeting := startPageMeeting(t, 0, 0)
@@ -59,7 +61,7 @@ func TestPagesKeepTheirAudioWhileRelaysFreeze(t *testing.T) {
 	meeting.addAudience(count)
 	meeting.runUntil(time.Now().Add(warmupDuration))
 
-	seed, startTime := rand.Uint64(), time.Now()
+	startTime := time.Now()
 	random := rand.New(rand.NewPCG(seed, 0))
 	for _, attendee := range meeting.attendees {
 		attendee.spans = []interval{{getUnixMilliseconds(startTime), math.Inf(1)}}

@@ -4,49 +4,68 @@ Figures are simulated unless machines are named. A **bad second** is one in whic
 
 ## The problem
 
-The ramp from the floor exists five times, copies are ranked in four ways, and 14 places set levels. Four rounds of local rules did not move the share of random meetings that lose their audio for 10 s.
-The target was a quarter of release 1b181d26's bad seconds.
+In release 1b181d26 the ramp from the floor exists five times, copies are ranked in four ways, and 14 places set levels. Four rounds of local rules did not move the share of random meetings that lose their audio for 10 s.
+The target was a quarter of that release's bad seconds.
 
 ## The choice
 
-`egress.allocator` selects the new policy. **It is off**, because it misses that target, regains video later on machines, and fails the tests below. The cap's accounting, its proof and its random test are unchanged.
+The allocator is the only policy. Commit 8448cb27 is the last with both, behind `egress.allocator`. The cap's accounting, its proof and its random test are unchanged.
 
 | Part | Job |
 | --- | --- |
 | `allocator.EstimateCapacity` | Derives the budgets from one tick's `Conditions`. Start, pause, failover and restart differ only in those. |
-| `allocator.Allocate` | Pays the copies in the order of one `Rank`. It pauses a copy that cannot be paid now, and evicts one that the whole plan's credit could not pay. |
+| `allocator.Allocate` | Pays the copies in the order of one `Rank`. It pauses one that waits for a key frame and cannot be paid now, and evicts one that the whole plan's credit could not pay. |
 | `tracker/copies.go` | Lists the copies, applies the decisions, and admits by `Allocation.GetRoom`. |
 | `cell/allocation.go`, `cell/chunk_scheduler.go` | Measure the conditions, and give each chunk its priority and reserve. |
 
-A language's audio is one more stripe of `stripe.AudioLevel` for `GetRank`. Rewind is one more `Class` after `LeafMainClass`.
+It replaced the ration, both backoffs, the deficit, the tracker's ranking, shedding and overbooking, and the priorities of members that precede a burst.
 
 ## Results
 
-**New workloads.** These are the 34 of 150 to 600 attendees that all three had finished, from `--first-workload 9400001` of `scenarios/sets/full.yaml`. None was used for tuning.
+HELDOUT
 
-| Relay | Bad seconds | Seconds under 90% main video | Audio, % | Main video, % | Good sessions, % | Egress, % | With `audio_stall` |
-| --- | --- | --- | --- | --- | --- | --- | --- |
-| 1b181d26 | 211 | 547 | 90.1 | 30.8 | 15 | 11.4 | 4 |
-| 2093b267 | 198 | 477 | 90.9 | 34.0 | 16 | 11.7 | 3 |
-| 2093b267 with the allocator | **160** | 494 | 91.7 | 34.2 | **10** | **12.8** | 3 |
+**On machines,** `server-stalls` with 4 vCPUs for each server alone had 90% of audio and of main video from 22 and 24, 22 and 23, 22 and 28, 22 and 24, and 23 and 47 s. The pause begins at 20 s, and the target is 23 and 26 s.
+Release 1b181d26 had 34 and 42, 39 and never, 27 and 33, and twice 24 and 46 s. All runs are invalid by lag, and include other changes of the control traffic.
 
-The allocator has fewer bad seconds than the default in 15 workloads, and more in 6. It has 76% of the release's. I did not trace its loss of good sessions.
+PAUSEFULL
 
-**The main job,** on 2093b267 with `--scale 0.1 --warmup 30s --duration 30s`: 4,000 attendees in six regions, one seed. No run has a bad second or a violation, and all play 100.0% of main video.
+## Why its first version regained video late
 
-| Default → allocator | Egress, % | Mesh egress, % | Targets met |
+It lost to the old policy on machines (55% to 71% of main video against 74% to 89%), and had fewer good sessions (10% against 16%). A trace of every tick showed these causes.
+
+| Wrong estimator or state | Effect | Remedy |
+| --- | --- | --- |
+| `GetAffordableRate` lacked a window's second limit, which counts rising credit | Just as credit arrived it forecast no rate beside 11 MB of headroom, and every copy lost a key frame interval. | Both use `getRisingLimit`. |
+| A copy that was being decoded could be paused | A dip of one tick cost a key frame interval. Full quality has no stripe of the picture, so it cost the picture too. | `Copy.IsPlaying`. The priorities of chunks decide which copy breaks. |
+| The efficiency counted the cell's own pauses as loss | After 10 s it fell to 0.08, and all seeds were evicted. | It is measured against what was sent and decodable. |
+| Without credit, no room was left for copies that earn it | 1,460 members with ample upload had only audio for 15 s. | The plan keeps `startShare` of the floor for them. |
+| Admission with only audio began while the first cohort's credit was due | It paused that cohort. | Not while the plan is held. |
+| Only large subtrees caused a request for key frames | Single members waited 2 s beside 9 MB of headroom. | `isKeyFrameUseful` |
+| The break-even rate assumed a floor, which the whole meeting's limit lacks | 1,040 attendees at a low rate lost all video and a fifth of their audio, at 28% egress. | Under that limit every large copy earns. Two regions that I read then had all audio and 70% at full quality. |
+
+The first six were measured together, one run each:
+
+| Run | Old policy | First version | With them |
 | --- | --- | --- | --- |
-| `all-hands` | 6.5 → 6.5 | 0.69 → 0.70 | 16 of 17 in both |
-| `all-browsers` | 7.09 → 7.10 | 1.30 → 1.49 | 12 of 14 in both |
+| `pause-during-move` at scale 0.4, main video | 30% | 2% | 40% |
+| `stalls-none` at Go live, good sessions | 97% | 84% | 97% |
+| Many seeds, main video 1.5 to 4.5 s after a pause, by second | 24, 59, 87% | 22, 54, 80% | 58, 88, 91% |
+| 15 workloads, bad seconds | 110 | 73 | 78 |
 
-The missed targets are shares of egress, which are set for the full size.
+Later changes, each alone:
 
-**[On machines](../measurements/pages-per-vcpu.md#the-pause-of-all-servers),** in three pairs of `server-stalls`, audio returns as early as by default. Main video is **55%, 70% and 71%, against 89%, 74% and 89%**. All six runs are invalid by lag.
-In the first, the servers sent little for 3 s after the pause, with idle cells. That is not traced. An early prototype also stayed at 78% of main video after `pause-during-move`, with one cell 95% busy.
+| Change | Gain |
+| --- | --- |
+| No admission while attendees return without sessions, as in the old policy, and absent members count as possible delivery | Main video after a restart of all servers: from 5 s after the audio to the same second, on other seeds |
+| No key frame request early in a burst of joins | 10 bad seconds in four seeds of `cold-burst-browsers`, against 13; the old policy has 9 |
+| Paused audio ranks below the audio of earlier members | Pages that return in a burst: 50% to 55% of audio |
+| No new video that earns nothing while planned chunks wait (`IsFull`) | It replaces the backoff. That test then passed its bound of 56%. |
+| Room for earning video only at 4.5 times the break-even rate | 204 to 192 bad seconds in 24 workloads, measured at 4 times. That is within the noise. |
 
-The committed code has not run `town-hall`, `region-flaps`, `pause-during-move` at full size, or 300 workloads.
+**A split region** exceeded the cap for 18.6 s, because the allocator fills a floor that the old policy left partly unused. While the link to the fallback region is down, each side now cedes half of the floor if a quarter of the attendees are not with it.
+Ceding only at home left 3.4 s. Ceding 70% there held the cap, but cost the home region its main video.
 
-## The gain of each step
+## The gain of each step of the first version
 
 These are the 40 workloads of 150 to 1,000 attendees on which the policy was tuned, without their last 8 s. Unrelated changes move the sum by about 15 s.
 
@@ -74,32 +93,28 @@ In the runs that I read, the remaining loss came from members scattered over cel
 | Fewer uplink measurements while audio is first | Joins deadlock. |
 | A reserve for audio in each window | 311 against 314 bad seconds without it. Deleted. |
 | Keep 70% of the floor for audio until each window ends | Large cells never earned: 37% to 69% of main video with many seeds. It needs both 35%, and sending an earning group that begins in the first half of its limit. |
+| Evict after 0.5 s instead of 2 s while chunks wait | Members that move between cells lose their level before their income follows: 98.7% of main video in a failback, and 163 new links for 150 moves. |
+| Pay every single member's picture beyond the pacing | It took audio where members wait. It applies only while none does, and the meeting has no limit. |
+| Leases on TCP leave the plan's reserve after a pause, which is reported at once | Main video returned later in both of two seeds. |
 
-## The default policy's audio reserve
+## Ramps that could not be deleted
 
-Three changes apply without the setting, while a ration has only the floor: the second audio path ranks after video, the primary seeds' rate is reserved, and dropped control messages do not end the plan.
-A prototype measured each alone after a pause of all servers, from 58% of the audio: 85%, 72% and 53%. I did not repeat that for the committed code.
-
-## Failing tests
-
-With `Allocator: true` in `getDefaultEgress` on 2093b267, 15 of the 347 tests of `simulator`, `workload`, `campaign` and `cell` fail. Five are failures of the policy:
-
-| Test | With the allocator |
+| Ramp | Without it |
 | --- | --- |
-| `TestSplitRegionUsesOneFloorWhileItsFallbackRegionIsCutOff` | **Exceeds the cap for 18.6 s,** against under 1 s (X4). Each half uses its own floor more fully. |
-| `TestNeighborsPassOnNoMutedAudioAfterALostNotice` | `cross_region_peer` in one of eight cases. Not traced. |
-| `TestRegionWithManySeedsRecoversFromAPauseOfAllServers` | 75% of main video and 98.4% of audio, against bounds of 90% and 99%. It passed on an earlier commit. |
-| `TestPagesThatLoseTheirConnectionInABurstPassTheQueueOfHandshakes` | 52% of audio, against a bound of 56% |
-| `TestRegionOfWeakUplinksPlaysMostThumbnails` | 98.8% of the picture, against a bound of 99% |
+| The step down | `deep-cascade` at scale 0.4 has 54% and 59% of the picture, against 89% and 87%. Its limit on the server's load alone gains nothing (90% and 87%). |
+| Deferred single feeds | Equal on 24 workloads and four bursts. But the floor carries the audio of 164 instead of 170, a restart opens 113 links, and a throttle costs more audio. |
+| Admission with only audio | Equal on those too. But firewalled offices behind a reverse proxy have 36% of main video after a failover, against a bound of 80%. One seed. |
+| The first cohort, shared congestion, the four funding states | Not tried again. |
 
-Five unit tests of the first cohort and the ration build the default policy's state by hand, and dereference nil. In five more, a marked failure does not occur: n-move1's video, n-weak1, n-fallback2, n-campaign3 and n-campaign8.
-The set changes between commits, so one pass proves little. An earlier commit failed after an early failover, because credit started too late for attendees to dial their backup. No change addressed that.
+So **the constants did not halve.** Named numeric constants without enumerations are 367 in the release's `cell`, `tracker` and `egress`, and 359 now, beside 23 in `allocator`. The ramps that were deleted had about 30, and other work added some.
+Most belong to sites, uplinks, viewers and the cap's accounting, which no allocator replaces.
 
-## Not built
+## What remains
 
-- The tracker still holds both trees and levels. There is no separate topology, and the allocator steers levels only through admission and eviction.
+- The tracker still sets the levels and reads the budget for its lag targets. The allocator steers levels only through admission and eviction.
 - The scheduler assigns priorities and reserves. It has no queues or deadlines.
-- The funding states, the first cohort, the step down and shared congestion still run beside the allocator. No ramp is deleted.
-- Audio has its own plan only with the setting.
-
-Next: trace the late video after a pause, fix the failing tests, make the setting the default, and delete the branches that it bypasses. Then keep a small region in one cell after a fault.
+- **A cell that is short of processor time stays so.** On machines, a failover or a move made its seeds late. Every page then asked for audio: 20,000 to 55,000 rescues and up to 95,000 refusals a second in one cell. Serving only relays meanwhile is untried.
+- After a pause of 2,400 pages' servers, control messages, leases and the backfill of single members spend the headroom within 0.5 s. The seeds' key frames then wait 2.5 s for the windows to move on.
+- A member that falls from main video to thumbnails has no picture until the next key frame. Campaign seeds with a return from the fallback region are near their bounds for that reason.
+- In workloads, the rest of the loss is members scattered over cells, queued handshakes, and audio that exceeds the floor.
+- `town-hall`, `region-flaps` and 300 workloads have not been run on the allocator.

@@ -155,8 +155,8 @@ func (loop *allocationLoop) isShort() bool {
 func (loop *allocationLoop) describeUsage(usage *egress.CellUsage) {
 	planner, result := loop.planner, &loop.result
 	usage.AudioRate, usage.IsAdmittingAudioOnly = result.AudioRate, result.Capacity.IsAdmittingAudioOnly
-	usage.IsRationing = planner.funding.isHoldingPlan() && planner.wasInterrupted() && !loop.tracker.IsRecovering()
-	if usage.IsRationing && planner.funding.isAwaitingCredit() {
+	usage.IsInterrupted = planner.funding.isHoldingPlan() && planner.wasInterrupted() && !loop.tracker.IsRecovering()
+	if usage.IsInterrupted && planner.funding.isAwaitingCredit() {
 		usage.EssentialRate = planner.streams.getEssentialRate(true)
 	}
 	if result.Capacity.Order != allocator.AudioFirst && planner.funding.isHoldingPlan() && planner.lastIdle < loop.now {

@@ -21,8 +21,6 @@ func noteCaptureTime(times []clock.Instant, entry *store.Entry) {
 	}
 }
 
-func (times *keyFrameTimes) getMainTime() clock.Instant { return times[0] }
-
 // isDecodable reports whether a receiver that lacks all video captured before gapEnd can decode the frame of entry.
 func (times *keyFrameTimes) isDecodable(entry *store.Entry, gapEnd clock.Instant) bool {
 	for channel, keyTime := range times {

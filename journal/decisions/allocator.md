@@ -20,14 +20,21 @@ The allocator is the only policy. Commit 8448cb27 is the last with both, behind 
 
 It replaced the ration, both backoffs, the deficit, the tracker's ranking, shedding and overbooking, and the priorities of members that precede a burst.
 
+Three unit tests went with those mechanisms. `TestCellWithoutCreditHasRoomForTheCopiesThatEarnIt`, `TestLowerPrioritiesLeaveThePlanReserve` and `TestControlTrafficLeavesMostOfTheFloorToAudio` hold their behaviours in the allocator's terms.
+
 ## Results
 
-HELDOUT
+**New workloads:** 16 of 150 to 400 attendees from `--first-workload 9600001`, none used for tuning. The allocator has fewer bad seconds in 10, and more in 4.
+
+| Policy | Bad seconds | Seconds under 90% main video | Audio, % | Main video, % | Good sessions, % | Egress, % | With `audio_stall` |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| The old one, 8448cb27 | 130 | 186 | 88.1 | 37.3 | 9 | 10.6 | 4 |
+| The allocator, 48b24c7c | 106 | 187 | 89.5 | 40.2 | 9 | 11.4 | 2 |
+
+That is far from a quarter.
 
 **On machines,** `server-stalls` with 4 vCPUs for each server alone had 90% of audio and of main video from 22 and 24, 22 and 23, 22 and 28, 22 and 24, and 23 and 47 s. The pause begins at 20 s, and the target is 23 and 26 s.
 Release 1b181d26 had 34 and 42, 39 and never, 27 and 33, and twice 24 and 46 s. All runs are invalid by lag, and include other changes of the control traffic.
-
-PAUSEFULL
 
 ## Why its first version regained video late
 
@@ -61,6 +68,7 @@ Later changes, each alone:
 | Paused audio ranks below the audio of earlier members | Pages that return in a burst: 50% to 55% of audio |
 | No new video that earns nothing while planned chunks wait (`IsFull`) | It replaces the backoff. That test then passed its bound of 56%. |
 | Room for earning video only at 4.5 times the break-even rate | 204 to 192 bad seconds in 24 workloads, measured at 4 times. That is within the noise. |
+| A margin for a second speaker where audio is most of the floor | 150 who cannot share lost up to 9% of 3 s of audio in 5 of 12 seeds, and now in none. The margin had been a share of what audio leaves, which is nothing there. That was also the cause of n-split1. |
 
 **A split region** exceeded the cap for 18.6 s, because the allocator fills a floor that the old policy left partly unused. While the link to the fallback region is down, each side now cedes half of the floor if a quarter of the attendees are not with it.
 Ceding only at home left 3.4 s. Ceding 70% there held the cap, but cost the home region its main video.

@@ -127,6 +127,11 @@ func EstimateCapacity(conditions *Conditions) Capacity {
 	burstRate := min(conditions.AudioRate, conditions.FloorRate) + min(conditions.EarningRate, conditions.FloorRate)
 	capacity.Resume = conditions.estimateSendBudget(&capacity, BurstDuration.Seconds()*burstRate)
 	capacity.Plan, capacity.Admission = conditions.divideAllowance(conditions.PlanAllowance, planShare), conditions.estimateAdmissionBudget()
+	if !capacity.CanEarn && conditions.AudioRate > egress.GetCapRate(0, 0, 0)/2 {
+		// Audio is most of the floor, so the margin of the little video beside it would not pay for a second speaker.
+		capacity.Plan.reduceVideo((1 - admissionShare) * conditions.AudioRate)
+		capacity.Admission.reduceVideo((1 - admissionShare) * conditions.AudioRate)
+	}
 	// A cell that has lost its credit needs room for the copies that earn it, unless they would barely pass the floor.
 	if capacity.Order != AudioFirst || conditions.PossibleDelivery > earningMargin*ampleCreditRatio*conditions.BreakEvenRate {
 		capacity.Plan.StartRate, capacity.Admission.StartRate = startShare*conditions.FloorRate, admissionShare*startShare*conditions.FloorRate

@@ -11,8 +11,15 @@ import (
 // The floor carries the audio of all, unless the guests get 30% of it.
 func TestFewGuestsOfTheFallbackRegionLeaveTheOthersTheirAudio(t *testing.T) {
 	t.Parallel()
+	for _, seedSetting := range []string{"", "seed: 3\n", "seed: 4\n"} {
+		t.Run(seedSetting, func(t *testing.T) { checkAudioBesideFewGuests(t, seedSetting) })
+	}
+}
+
+func checkAudioBesideFewGuests(t *testing.T, seedSetting string) {
+	t.Helper()
 	const guestCount, splitDuration = 6, 13 * time.Second
-	source := parseScenario(t, settledFallbackSettings+"duration: 14s\n")
+	source := parseScenario(t, seedSetting+settledFallbackSettings+"duration: 14s\n")
 	source.Regions[0].AttendeeCount, source.Regions[0].SpeakerCount, source.AccessClasses[0].IsReceiveOnly = 150, 1, true
 	source.AccessClasses[0].NAT = scenario.NATSymmetric
 	options := newOptions(source)

@@ -147,4 +147,5 @@ Each file of `decisions/` gives one problem, the options that were tried with th
 - [Runs on real sockets, up to release 1afd69d](measurements/sockets.md)
 - [Simulated results of earlier commits](measurements/earlier-simulations.md)
 - [The promises, checked against what clients sent and received](measurements/promise-check.md)
+- [Each interface at 10 and at 100,000 people](measurements/interfaces.md)
 - [A whole event from the manual](measurements/whole-event.md)

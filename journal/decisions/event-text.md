@@ -55,6 +55,6 @@ for each pair of servers, or 87,000 a second among 30. Questions and votes now g
 rejected, because it needs a failure detector. The rotation's cost is that a confirmation can wait for a sibling's slot, up to 290 ms among 30 servers.
 Its gain on real processes was not measured.
 
-[The figures](../../docs/testing/event.md) omit three runs that failed because the client was unlike a page. In two it did not repeat a request after a closed connection.
+The figures of release 4, [since replaced](../measurements/interfaces.md), omitted three runs that failed because the client was unlike a page. In two it did not repeat a request after a closed connection.
 In the third it tried two of three servers, and the listeners, without video, earned too little budget: 42 of 100,000 questions timed out.
 Only the rows of 3 servers and 100,000 people had video.

@@ -20,7 +20,7 @@ The moderator's console has its own stream of five fields. The control stream na
 ## Search
 
 One pass over the questions keeps the best 200 sort keys. Each record holds its folded text. An index was not built: the pass takes 2 to 4 ms at 20,000.
-At the limit of 100,000 it takes 26 to 63 ms, under the mutex that captions need, once a second for each open console. That is the next thing to fix if a meeting gets there.
+At the limit of 100,000 it took 26 to 63 ms, under the mutex that captions need, once a second for each open console. It now [runs on a copy](../measurements/interfaces.md).
 
 Real processes on loopback and Chromium, three cores of a loaded machine, questions of 100 characters. Median, and the maximum in brackets, in ms:
 

@@ -98,6 +98,7 @@ Each file of `decisions/` gives one problem, the options that were tried with th
 - [Who watched a replay](decisions/replay-viewers.md)
 - [The floor starts only the first cells](decisions/restart-of-many-cells.md)
 - [What a server costs, and against what](decisions/server-cost.md)
+- [What a connection costs a server](decisions/connection-cost.md)
 - [Adding and retiring servers](decisions/server-membership.md)
 - [Parking a deployment between meetings](decisions/parking.md)
 - [Media first on a server without spare processor time](decisions/server-overload.md)
@@ -139,6 +140,7 @@ Each file of `decisions/` gives one problem, the options that were tried with th
 - [The page model compared with Chromium](measurements/page-model.md)
 - [A region of pages on real machines](measurements/pages-on-machines.md)
 - [Pages for each vCPU](measurements/pages-per-vcpu.md)
+- [The climb to 13,000 pages on machines](measurements/climb-on-machines.md)
 - [Where the time goes in the full meeting](measurements/where-the-time-goes.md)
 - [New seeds on 11178573, and what the fixes cost](measurements/simulations-11178573.md)
 - [New seeds on a97cb558](measurements/simulations-a97cb558.md)

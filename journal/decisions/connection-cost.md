@@ -38,11 +38,11 @@ Of 996 ms a second, in the quietest run (4,170 pages for each core):
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | 244 | 174 | 168 | 60 | 53 | 44 | 43 | 38 | 172 |
 
-**The target is not met.** 59% is the feed of pages without UDP, and a third of the kernel's part is loopback's receiving side. Three servers with 1,333 pages each reached 1,650 to 2,520 for each core in `server-stalls`, on busy hosts.
-Each page there has two connections, and each server's fixed 0.12 cores weigh three times as much. The next steps, by estimated gain:
+**The target is not met.** 59% is the feed of pages without UDP, and a third of the kernel's part is loopback's receiving side. A region of 13,000, whose pages have two connections each, reached 3,800 for each core in steady state.
+Three servers with 1,333 pages each reached 1,560 to 2,520 in `server-stalls`, on busy hosts. The next steps, by estimated gain:
 
 - A write in every second batch, for pages that relay nothing: about a fifth. It was rejected earlier for 0.2% of their main video.
-- Visiting only active clients in the tick: 3%, and 6% with backup connections. It changes every simulation, unlike change 1.
+- Visiting only active clients in the tick: 5%, and 8% with backup connections. It changes every simulation, unlike change 1.
 
 ## Rejected
 

@@ -52,3 +52,11 @@ recovery, 4 to 18 kB/s, for the downlink's. The queue was back at 2 ms within 0.
 and 45% to 50% of their picture instead of 48% to 60%. At 200 kbit/s, audio was 67.7%, 65.3% and 66.6% instead of 67.8%, 66.3% and 69.8%.
 
 **Open.** The stall itself still costs 0.5 s of audio, and the picture until the next key frame.
+
+## Fewer packets in a full window
+
+Seed 6100323 failed again after unrelated changes. Two or three losses near BBR's window of four segments held one attendee's audio for 0.8 s, and each waiting manifest was a segment of its own.
+A cell of the fallback region now puts up to six manifests into one packet while that connection has unsent bytes.
+
+With 30 pages without UDP, 1% loss and 90 ms to the fallback region, five simulated seeds went from 99.49% to 99.66% of the audio, and from 74% to 87% of the picture. One lost 0.2 points of audio.
+**Seed 6100323 passes, but its whole run differs,** so that is no proof. A real kernel merges unsent messages into segments and the model does not, so the real gain is probably smaller. It was not measured, and the bug stays open.

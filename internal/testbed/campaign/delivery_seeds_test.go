@@ -8,7 +8,7 @@ import (
 )
 
 // checkFaultsPass runs the trial of seed with only the faults at indexes.
-func checkFaultsPass(t *testing.T, seed uint64, indexes ...int) {
+func checkFaultsPass(t testing.TB, seed uint64, indexes ...int) {
 	t.Helper()
 	trial, err := campaign.DrawTrial(seed)
 	testutil.CheckNoError(t, err)

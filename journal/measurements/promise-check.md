@@ -1,72 +1,78 @@
 # The promises, checked against what clients sent and received
 
-The author of this check wrote none of the relay. Five meetings ran on 48f110d7, each with two regions of three real server processes in a
-network namespace of its own, on one host of 32 cores at a load average of 12 to 25. Its pages still had the WebAssembly module of 142c7c7. **No record breaks a promise. One meeting fails its
-test,** because it comes near the 25% too rarely ([below](#what-failed)).
+The author of this check wrote none of the relay. Every run had two regions of three real server processes, in network namespaces of their own, on 4 cores of a host with a load average of 25 to 120.
+So the verdicts are about safety, and say little about timing. The promises are those of `docs/reference/promises.md` and of the guides. This file's history has the check of an earlier release, with numbered frames in Chromium.
 
-## Method
+**No record lost confirmed data, exported off-air media or had a wrong exit status of an export.** One audio frame was late. Combining the new features found [seven faults](#finds), of which one stays open in part.
 
-**Agents.** Four meetings are those of `internal/testbed/promisetest`, unchanged, with 80 to 236 attendees.
-[independent-check.md](../decisions/independent-check.md) has their faults and checks.
+## Random faults
 
-**Pages.** The fifth has a new recorder and checker in JavaScript, which share no code with the repository and are not part of it. Two speakers and six
-attendees each have a Chromium process. One speaker stays backstage and rejoins 30 times. A producer, 2,000 voters and 300 askers use the HTTP API of random servers.
-A third of the votes and all questions are sent twice at once, and a quarter of the voters change their vote.
+A recorder and a checker in Python, which share no code with the repository and are not part of it, run a whole event. Three speakers send numbered frames by WHIP, and six agents play them by WHEP. 48 voters, 40 askers, a moderator, two captioners,
+a producer, invitations, backups and exports use random servers. For 80 to 90 s, two faults at a time kill, pause, drain or partition servers, regions, speakers and agents, also one way. Servers return with their own, an old or an empty disk.
+The event is then exported, published, restored, erased from and deleted. Runs with "parking" instead park it during further faults, delete the parked disks and one of the home region, and compare the exports, the replay and the report.
 
-- A frame is identified by its last 40 bytes: at the speaker's encoder, at each attendee's decoder and in each exported file. Video frames whose
-  last bytes are not unique are left out.
-- The microphone has a 30 ms burst every 250 ms, at one of 16 frequencies. A worklet dates it at the speaker's input and at each attendee's output, without devices' latency.
+RUNS
 
-| Second | Fault or command |
+The checker is older than two rules of the manual, and seed 101 failed on both. Later seeds ran with these changes:
+
+- An export needs a closing record, so a speaker's SIGKILL gave the exit status 3. The recorder now accepts the loss of exactly those speakers, and then expects 0.
+- Nine confirmed captions were not exported. Each was of a speaker whom the other side of a partition had taken off air. The checker now lets such a caption be absent.
+
+In seed 103, one agent showed a poll as closed, for 1 s as open, and as closed again. No server had confirmed that closing yet, and a page that kept an unconfirmed one could block a vote for good. The check stays as it is.
+
+## Egress and deadlines
+
+Three meetings of `internal/testbed/promisetest` ran unchanged on 4ac0fc25. [independent-check.md](../decisions/independent-check.md) has their faults. Their checks detected all 46 corrupted copies of the records.
+
+| Promise | Record |
 | --- | --- |
-| 8 to 28 | In each region, one server is killed for 3 s, the next paused for 3 s, and the third isolated for 4 s. |
-| 13, 27, 89 | The speaker is muted or moved backstage for 2 to 4.5 s. |
-| 34 | Every TCP connection that carries a packet within 300 ms is reset. |
-| 41 to 50 | The speakers' three servers get SIGTERM and restart in turn. |
-| 57 | An attendee is removed, and then calls every server twice a second. |
-| 59, 66 | The speakers' servers pause for 1.5 s. The regions are partitioned for 3 s. |
-| 77 | All servers are killed. One with an old disk and one with an empty disk start 2 s before the rest. |
-| 96 | The end, an export and a replay. The replay's server is killed, and its page reloaded. |
+| Order, and no wrong chunk | No violation |
+| Saved chunks are exported | All 261,088, also without one server of each region |
+| No late audio | 910,000 frames owed, at least 99.1% played in each region, p99 493 ms. **One was played after 572 ms, so `TestPromisesHoldUnderFaults` failed.** Its process stalled 21 times for up to 132 ms. Promise 3 names that exception, but the cause was not proven, and the test was not repeated. |
+| Egress in 5 s windows | At most 88.8% of the floor, with 414 windows near it. The larger region used 9% to 11% of its delivery, so the 25% was not approached. |
+| Retry hints, audio before video | 6,312 refusals, 94 of audio |
+| One copy between regions | Wire bytes are 0.78 to 1.09 times the published payload |
+| On air, and commands | No off-air frame of 23,701 exported, all 24,328 on-air ones exported; 36 commands, 5,004 states read |
 
-## Verdicts
+## Features in combination
 
-| Promise | Agents | Pages | Verdict |
-| --- | --- | --- | --- |
-| Order, and no wrong chunk | No violation; every gap is a skip | 32,104 frames | Holds |
-| Saved chunks are exported | 367,191 chunks, also without one server of each region | The export exits with 0 | Holds |
-| No late audio | 1.71 million frames owed, at least 99.75% played in each region, none after 511 ms | 1,814 bursts, none after 519 ms | Holds |
-| Egress in 5 s windows | At most 88.9% of the floor, and 79.1% of the 25% | | Holds; the ratio is weakly tested |
-| Retry hints, audio before video | 10,387 refusals, 201 of audio | | Holds |
-| One copy between regions | Wire bytes are 0.84 to 0.97 times the published payload | | Holds as a total |
-| Nothing off air is played or exported | 23,707 frames; 967 played before the command reached a region, as the manual allows | 6,303 frames, none played | Holds |
-| On-air media is in the files | 24,336 frames | 6,238 frames | Holds |
-| Complete commands survive; refused ones change nothing | 36 commands, 5,133 states read | 10 commands on all six servers, and one refused | Holds |
-| A confirmed vote counts once | | 3,334 requests, 275 of them retried: exact totals on each server and in `polls.csv` | Holds |
-| A confirmed question counts once | | 601 requests give 301 rows; a page asked one as all servers died | Holds |
-| Voters and anonymous askers are not named | | None in 174 files of logs, disks and the export; the same scan finds named askers in 8 | Holds |
-| Removal | Never admitted, also by stale disks | Last frame after 189 ms; questions and the replay are refused | Holds |
+Each was used as its guide says. A source sounds one frequency while it may be heard, and another while it may not. The spectrum is read every 100 ms at the output of attendees' pages in Chromium, and in each exported file.
 
-Pages lost no more than 60 ms of audio at a time to a single server's kill, pause, isolation or SIGTERM. They lost 100 to 280 ms to the TCP reset, which also hit the speaker,
-1.5 s to the pause of a region, 3 s across the partition, and 2.4 to 3.8 s to the kill of all servers.
+| Combination | Result |
+| --- | --- |
+| Interpreters' pages, with the loss of their region, a mute in the fallback region, and a mute, a takeover and a removal in partitions | Only the side without the command heard them, and no file has that sound. |
+| An interpreter's agent that sends video, is pinned, and listens to a backstage and a muted speaker | It gets and airs nothing that it should not, except [names](#finds). |
+| A producer's file, with its preview, a mute, the loss of the region, a reload, an interpreter, translated automatic captions and a German room display | Only the on-air parts are heard, captioned and exported. The captions ignore the interpreter, and their markup stays text. |
+| A rebroadcast with a language, and the kill of its region, a restart of all servers with two empty disks, a viewer's erasure and removal, and a room display whose link expires | It continues at its position, and stops for those two viewers. |
+| A rebroadcast, and a withdrawal while its publisher is paused, the deletion of its source, or a restore | Nothing plays afterwards, and the deletion leaves no media or text. |
+| The replay's viewers and branding, with an erasure and a deletion beside a paused server, a partition, SIGTERM, an empty disk, and a restore | No row is lost, and no disk or backup names the erased person. A name that is a formula stays text. |
+| Links that expire in a partition, and accepted losses | The export exits with 3 until a new link has sent the rest or the loss is accepted. With lost disks it still exits with 1. |
+| Parking in both directions, with a replay, its viewers, an erasure, a rebroadcast, a sound check, and a speaker's unsent media | The exported files are identical at each step. After the resumption, the speaker's 466 on-air frames are exported, and no muted one. |
+| Seven kinds of link on 26 endpoints | Each has only its role's. |
 
-The camera delivered frames after all 32 joins. The replay played from another server 1.3 s after its own was killed, and a reload kept its position.
+## Finds
 
-**The checks can fail.** They detected all 65 corrupted copies of the agents' records, and all 17 of the pages'. Those include a repeated frame, late bursts,
-a muted frame played or exported, a missing frame, a lost command, an extra vote, a lost or doubled question and a named anonymous asker.
+| Fault | State |
+| --- | --- |
+| A mute or a move backstage of a rebroadcast left its voice audible in every language, whose file contains the original. | Fixed |
+| A link for a region outside a rebroadcast got its captions, could ask, and could watch by WHEP in a chosen region. | Fixed. Without a region in the link, the choice of regions controls no access, as the guide now says. |
+| An interpreter's program got the names of backstage speakers. | Fixed |
+| A speaker who still published in a leaving region kept `deployment park` copying until its timeout, at three new segment files a second. | Fixed |
+| `deployment resume` committed https URLs to a deployment without TLS. | Fixed |
+| The backup of a parked deployment ignored the parked regions' losses. | Fixed for chunks and speakers. It still exits with 0 if a parked region had lost all its disks during a meeting in which it had no speaker. The export exits with 3. |
+| Parking made the testbed count no cells for a fallback region's guests, so simulations panicked. | Fixed |
 
-## What failed
+The guides now also say that an agent in a partition records beyond its link's expiry (3.9 s here), and that a producer's file must go backstage before its tab closes.
+Left as they are: the page of a producer's file says "Attendees do not hear you" while the file sounds, and speaks of a screen share after a reload. A room display does not say "Recorded earlier".
 
-- `TestPromisesHoldUnderFaultsAtALargerCap` requires 100 windows above the floor and at 70% of their limit. It had 87, and 70 on 142c7c7. A third more probes gave 97
-  and the same egress, so the test stays unchanged and failing. No window exceeded its limit.
-- The first checker of pages counted a removed attendee's 200 from `GET /api/peer` as admission. That answer has only the module's URLs, the regions and the
-  settings, and every server publishes its deployment. The check now requests `/api/events`.
-- The first burst detector counted zero crossings, took some bursts for their predecessors and reported 750 ms. It now takes the spectral peak.
+Seed 20000195 of the campaign is n-outage12, and not a lost notice. The attendee's last Status is 10 s old, so the checker judges it by its home region, which had the end at 40.10 s. The attendee accepts the manifests of its backup
+in the fallback region, which had it at 40.37 s. Refusing a backup's manifests after that deadline would close it, and would delay the audio until the promotion. That was not tried. Seed 13001865 lacks only media that its export names as withheld.
 
 ## Not checked
 
-- Scale: the 25% of a whole meeting of 1,000 or more, rescue storms, congestion, churn and 100,000 votes.
-- Pages' egress and explicit skips. Pages on delayed, lossy or narrow links, over TLS, or in other browsers.
-- Power loss, since SIGKILL keeps the page cache. Clocks that differ or drift. Each chunk's crossing of the backbone, which is encrypted.
-- Video's drop to thumbnail quality. Peers that drop a removed attendee who ignores the removal.
-- Fallback regions, offices, WHIP, WHEP, RTMP, SRT, screens, captions, cues, invitations, sign-in, reports, backups, final deletion and upgrades.
-- The sound of `programme.mp4`, which is transcoded.
+- Scale: the 25% of a meeting of 1,000 or more, rescue storms, congestion, churn, offices, and any new feature with more than a few attendees.
+- ACME, cloud-init on a real host, TLS, sign-in, a portal's frame, the QR code, the calendar file, and the wording of translations. Only the default `frame-ancestors` and the choice of the language were read.
+- A real recognizer, a second instance of automatic captions, and the moderator's and producer's consoles in a browser. Their API was used.
+- Power loss, since SIGKILL keeps the page cache. Clocks that differ, on which a rebroadcast depends. A rebroadcast's own end, and the retention.
+- Pages' egress, explicit skips and deadlines. Lossy or narrow links, other browsers, phones and keyboards. RTMP and SRT.
+- Upgrades from an earlier release, and the installation from a package.

@@ -3,7 +3,7 @@
 The author of this check wrote none of the relay. Every run had two regions of three real server processes, in network namespaces of their own, on 4 cores of a host with a load average of 25 to 120.
 So the verdicts are about safety, and say little about timing. The promises are those of `docs/reference/promises.md` and of the guides. This file's history has the check of an earlier release, with numbered frames in Chromium.
 
-**No record lost confirmed data, exported off-air media or had a wrong exit status of an export.** One audio frame was late. Combining the new features found [seven faults](#finds), of which one stays open in part.
+**No record lost confirmed data, exported off-air media or had a wrong exit status of an export.** One audio frame was late. Combining the new features found [seven faults](#finds), which are fixed. One from the campaign is a known issue.
 
 ## Random faults
 
@@ -59,7 +59,7 @@ Each was used as its guide says. A source sounds one frequency while it may be h
 | An interpreter's program got the names of backstage speakers. | Fixed |
 | A speaker who still published in a leaving region kept `deployment park` copying until its timeout, at three new segment files a second. | Fixed |
 | `deployment resume` committed https URLs to a deployment without TLS. | Fixed |
-| The backup of a parked deployment ignored the parked regions' losses. | Fixed for chunks and speakers. It still exits with 0 if a parked region had lost all its disks during a meeting in which it had no speaker. The export exits with 3. |
+| The backup of a parked deployment ignored the parked regions' losses. | Fixed. Without a parking, a backup still judges only its own region, and only the export names a region that lost all its disks. |
 | Parking made the testbed count no cells for a fallback region's guests, so simulations panicked. | Fixed |
 
 The guides now also say that an agent in a partition records beyond its link's expiry (3.9 s here), and that a producer's file must go backstage before its tab closes.

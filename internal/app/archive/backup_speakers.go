@@ -47,6 +47,12 @@ func (job *directoryCopy) checkSpeakers(meeting *copiedMeeting, name string, fil
 	accepted := acceptances{entries: job.installation.Entries, removals: findLaterRemovals(file.Entries, job.removalEntries)}
 	if !job.isHomeOf(seal) {
 		gaps = slices.DeleteFunc(gaps, isOfOtherRegion)
+	} else if !slices.ContainsFunc(meeting.tombstone.Chunks, isHistory) {
+		for index, region := range job.regions {
+			if seal.HasRegion(region.Name) && rule.HasLostAllDisks(index) {
+				job.verdict.AddProblem(Unverified, emptiedRegionFormat, region.Name, "meeting "+name)
+			}
+		}
 	}
 	job.verdict.addGaps(name, gaps, accepted)
 }

@@ -47,6 +47,8 @@ func (archive *Archive) BuildReport(rule *history.Rule) Report {
 	return report
 }
 
+const emptiedRegionFormat = "region %s lost all its disks during %s, and can have recorded media and text that no other region knows of"
+
 // reportEmptiedRegions reports the regions that have signed the seal on empty disks.
 func (archive *Archive) reportEmptiedRegions(report *Report, rule *history.Rule) {
 	if slices.ContainsFunc(archive.deleted, isHistory) {
@@ -54,7 +56,7 @@ func (archive *Archive) reportEmptiedRegions(report *Report, rule *history.Rule)
 	}
 	for index, region := range archive.GetRegions() {
 		if archive.seal.HasRegion(region.Name) && rule.HasLostAllDisks(index) {
-			report.AddProblem(Unverified, "region %s lost all its disks during the meeting, and can have recorded media and text that no other region knows of", region.Name)
+			report.AddProblem(Unverified, emptiedRegionFormat, region.Name, "the meeting")
 		}
 	}
 }

@@ -5,8 +5,10 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"example.com/meshrelay/internal/app/archive"
 	"example.com/meshrelay/internal/app/config"
@@ -217,4 +219,28 @@ func TestParkingHidesNoLossOfARegion(t *testing.T) {
 	deployment.region = "home"
 	newCommandRunner(t, deployment.meeting, "recording")(1, "are missing", "export", "--meeting", "q2", "--out", t.TempDir(), "--no-mp4", "--raw-chunks")
 	startProcess(t, nil, "recording", "backup", "--config", deployment.configPaths["home-1"], "--out", t.TempDir()).expectExit(t, 1, "acknowledged chunks")
+}
+
+func TestHomeBackupIsUnverifiedIfAParkedRegionLostAllDisksDuringTheMeeting(t *testing.T) {
+	t.Parallel()
+	testutil.FindProgram(t, "ffmpeg")
+	deployment, cluster := startParkedDeployment(t, 1, 2)
+	labProducer, homeProducer := deployment.issueClient("lab-1", "producer", "ann"), deployment.issueClient("home-1", "producer", "ann")
+	submitActions(t, labProducer, control.Action{Kind: control.GoLive})
+	testutil.WaitUntil(t, "the home region has the command of lab", func() bool {
+		data, _ := os.ReadFile(filepath.Join(deployment.getServerDirectory("home-1"), control.GetFileName("q1"))) // It can be absent at first.
+		file, _ := control.ParseFile(data)
+		return slices.ContainsFunc(file.Entries, func(entry control.Entry) bool { return entry.Kind == control.GoLive })
+	})
+	killProcesses(t, deployment.servers["lab-1"], deployment.servers["lab-2"])
+	for _, name := range []string{"lab-1", "lab-2"} {
+		testutil.CheckNoError(t, os.RemoveAll(deployment.getServerDirectory(name)))
+		deployment.startNamedServer(name)
+	}
+	deployment.waitForAllServers()
+	cluster.Agent.Region = "home"
+	recordClips(t, deployment.meeting, cluster, homeProducer, time.Second)
+	submitActions(t, homeProducer, control.Action{Kind: control.EndMeeting})
+	deployment.startCommand("park", "home").expectExit(t, 0, "Parked: lab.")
+	startProcess(t, nil, "recording", "backup", "--config", deployment.configPaths["home-1"], "--out", t.TempDir()).expectExit(t, 3, "region lab lost all its disks")
 }

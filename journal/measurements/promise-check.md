@@ -11,14 +11,21 @@ A recorder and a checker in Python, which share no code with the repository and 
 a producer, invitations, backups and exports use random servers. For 80 to 90 s, two faults at a time kill, pause, drain or partition servers, regions, speakers and agents, also one way. Servers return with their own, an old or an empty disk.
 The event is then exported, published, restored, erased from and deleted. Runs with "parking" instead park it during further faults, delete the parked disks and one of the home region, and compare the exports, the replay and the report.
 
-RUNS
+| Seed | Commit | Faults | Lost disks | Frames played | Saved frames | Commands | Questions | Audio p99, maximum | Failed checks |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 101 | 1d000cfb | 16 | 1 | 82,994 | 15,273 | 19 | 382 | 478, 559 ms | Two older rules |
+| 102, faults after the end | 2760a0dc | 18 | 1 | 54,957 | 11,140 | 13 | 356 | 479, 533 ms | None |
+| 103, parking | 7be44f72 | 18 | 2 | 70,999 | 14,602 | 15 | 294 | 471, 529 ms | A poll's state |
+| 104 | cdce7ef2 | 16 | 2 | 77,325 | 13,823 | 23 | 389 | 467, 492 ms | One caption |
+| 105, parking | 4b777a04 | 20 | 2 | 76,288 | 9,720 | 23 | 313 | 478, 554 ms | None |
+| 106, faults after the end | 4b777a04 | 23 | 1 | 58,919 | 11,908 | 23 | 257 | 478, 522 ms | None |
 
 The checker is older than two rules of the manual, and seed 101 failed on both. Later seeds ran with these changes:
 
 - An export needs a closing record, so a speaker's SIGKILL gave the exit status 3. The recorder now accepts the loss of exactly those speakers, and then expects 0.
 - Nine confirmed captions were not exported. Each was of a speaker whom the other side of a partition had taken off air. The checker now lets such a caption be absent.
 
-In seed 103, one agent showed a poll as closed, for 1 s as open, and as closed again. No server had confirmed that closing yet, and a page that kept an unconfirmed one could block a vote for good. The check stays as it is.
+In seed 103, one agent showed a poll as closed, for 1 s as open, and as closed again. No server had confirmed that closing yet, and a page that kept an unconfirmed one could block a vote for good. In seed 104, the export lacks a caption's last revision, which one server took 35 ms after another had taken its speaker's mute, as the guide says. Both checks stay as they are.
 
 ## Egress and deadlines
 

@@ -30,8 +30,12 @@ Three unit tests went with those mechanisms. `TestCellWithoutCreditHasRoomForThe
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | The old one, 8448cb27 | 130 | 186 | 88.1 | 37.3 | 9 | 10.6 | 4 |
 | The allocator, 48b24c7c | 106 | 187 | 89.5 | 40.2 | 9 | 11.4 | 2 |
+| 01eff09a, with later changes here and in the control traffic | 105 | 185 | 90.2 | 39.9 | 5 | 11.1 | 4 |
 
-That is far from a quarter.
+That is far from a quarter. The last row's fewer good sessions are not traced.
+
+**`pause-during-move`** at full size, with `--reverse-proxy --virtual-machines --region india --seed 9701 --duration 27s` on 01eff09a, **misses its target** of 19 and 22 s.
+Audio has 90% from 20 s. Main video has 80% from 22 s, and 87% at the end. `rescue_priority` is 21,825, and was 9,110 for the release on the scenario's own seed. That is not traced.
 
 **On machines,** `server-stalls` with 4 vCPUs for each server alone had 90% of audio and of main video from 22 and 24, 22 and 23, 22 and 28, 22 and 24, and 23 and 47 s. The pause begins at 20 s, and the target is 23 and 26 s.
 Release 1b181d26 had 34 and 42, 39 and never, 27 and 33, and twice 24 and 46 s. All runs are invalid by lag, and include other changes of the control traffic.

@@ -19,6 +19,11 @@ The event is then exported, published, restored, erased from and deleted. Runs w
 | 104 | cdce7ef2 | 16 | 2 | 77,325 | 13,823 | 23 | 389 | 467, 492 ms | One caption |
 | 105, parking | 4b777a04 | 20 | 2 | 76,288 | 9,720 | 23 | 313 | 478, 554 ms | None |
 | 106, faults after the end | 4b777a04 | 23 | 1 | 58,919 | 11,908 | 23 | 257 | 478, 522 ms | None |
+| 107, parking | 799dc270 | 21 | 3 | 76,032 | 11,007 | 13 | 310 | 467, 489 ms | None |
+| 108, faults after the end | 799dc270 | 24 | 1 | 72,989 | 12,739 | 26 | 389 | 467, 490 ms | None |
+
+Seeds 107 and 108 ran after the last fix of this check. In 107 the report's warnings changed their order in the parking. On the records of 104 and 106, 45 of the 55 checks detected a corrupted copy.
+The other ten, such as those of captions in a region's loss and of exports during faults after the end, did not, so count them as not shown to work. Several had nothing to evaluate there.
 
 The checker is older than two rules of the manual, and seed 101 failed on both. Later seeds ran with these changes:
 

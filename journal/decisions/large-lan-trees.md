@@ -5,16 +5,20 @@ The guess was that merged subtrees needed rebalancing. A dump of each site's dep
 
 All figures are simulated, one run each, with the allocator as it was before it became the default. **Office** is `office-4200 --scale 0.45`: 1,890 members in two cells, for 16 s from Go live.
 
-## A first transmission counted as a loss
+**State.** Two of the corrections below made a narrow office collapse, so one is reverted and the other acts only on links that probes have proven; see [the last section](#what-a-narrow-office-needed).
+
+## A first transmission counts as a loss
 
 A cell's tick queues directives and then resends the overdue ones. A new directive had the send time of its predecessor, so it was "resent" before it was ever sent, and each resend counts as a loss on the site's link.
 Only members on UDP count, so the 12% of agents in the office gave 1,551 false losses during its joins. When a cell adopted a group, 150 came in one tick and marked a line of 1 Gbit/s as full.
-That verdict forbids further copies and most moves, and it lasted over 20 s. The release has the same error.
+That verdict forbids further copies and most moves, and it lasted over 20 s. The release has the same error, and so has today's code.
 
 | Office | Main video, % |
 | --- | --- |
 | Before | 65.2 |
 | A directive is overdue only after it was sent | 91.0 |
+
+[The patch](../patches/unsent-directives.patch) counts only sent directives, and has a test.
 
 ## Video took other paths than the audio
 
@@ -24,10 +28,10 @@ Only the audio's tree is kept shallow, and video was meant to follow it. In a bu
 | --- | --- |
 | The supplier of the audio was still at a lower level. | The stripe is pulled through it, if its downlink accepts that. |
 | That supplier had the upload for audio only. | The audio moves to one that can carry both, and prefers such a one from the start. |
-| The audio had a copy of its own, and the video hung below leaves of another tree. | That video gets a copy beyond seven hops, as new subtrees always did. |
+| The audio had a copy of its own, and the video hung below leaves of another tree. | Not kept: that video got a copy beyond seven hops. |
 
 The first two together took 840 members from 92.1% to 96.9% of their main video in the 10 s after Go live, and `office-wifi` from 97.7% to 98.2%. With the third the 840 had 89.0%, through one second after the pause of three relays,
-and the office 87.7%. Single runs of this size differ by several points, so the depths are the better evidence: the trees are now alike within 6 s of the joins.
+and the office 87.7%. Single runs of this size differ by several points, so the depths are the better evidence: the trees were alike within 6 s of the joins.
 
 **A first version overflowed the stack.** It placed the supplier's stripe by the general search, which could return to the member. The pull now only climbs the audio's tree.
 
@@ -57,3 +61,49 @@ Without mDNS, a dozen agents on Wi-Fi of 32 Mbit/s supply the pages for which th
 
 Egress rises by two points, to about 7.5%, since the server feeds the pages that the agents no longer take. Raising the relay's utilization from 0.6 would avoid that, and was not tried: it lengthens each key frame's queue.
 The pages' own estimate stays too high on Wi-Fi. A true one would make the tracker plan such an office as homes, since 30% of it is under two copies.
+
+## One failed dial separated a working office
+
+In `not-a-lan-browsers`, a shop of nine on 3.8 Mbit/s sometimes lost its video for good. In two traced cases one dial failed within 8 s of the joins, before any link between its pages was 4 s old, and the tracker concluded that mDNS was filtered.
+All nine then drew a copy. Where a subnet has had no agent, a measured round trip now proves that pages pair.
+
+That is only one of the causes. With 19 such shops in a region, their mean main video was:
+
+| Seeds | 1b181d26 | Before these changes | With all of them |
+| --- | --- | --- | --- |
+| 1 to 10 | 97.8% | Not run | 94.5% |
+| 11 to 20 | 96.0% | 94.9%, and 94.7% with the earlier policy | 94.9% |
+
+A run loses about ten points when two shops fall, so each mean is uncertain by about 1.5. **The shops remain worse than on the release,** and the change that did that was not found.
+In a third traced case the entry was replaced, two members fell to audio, and their failed dials brought further copies.
+
+## What a narrow office needed
+
+With all corrections, the office had 96.9% of its main video. But 900 agents on 4 Mbit/s, whose 36 busiest relays leave, collapsed far more often. The suite did not show that at first, since its one seed passed.
+
+| Audio in the 7 or 10 s after the departure, seeds 8, 10 and 12 | % |
+| --- | --- |
+| Before | 98, 92, 90 |
+| All corrections | 52, 39, 56 |
+| Without the one for directives | 64, 91, 60 |
+| Without the alignment of video | 68, 86, 96 |
+| Neither acts once the site is congested | 42, 66, 98 |
+| Without both | 97, 88, 86 |
+
+On a full link, audio gets up to six entries and video one. Video that follows the audio then forms a chain through those entries' subtrees, over 13 hops deep, and a congested site moves nothing.
+It is late, so members lower their level and shed it, and each child's fault costs directives: 4,000 a second, or three times the line. Ignoring those faults while the link loses messages did not help.
+The false losses seem to protect such an office, by marking it as congested while it joins. That was not traced.
+
+So the correction for directives is reverted, and video is held to the audio's tree only on a proven link. The narrow office then runs exactly as without both, and the large one has 88.2%.
+**Next:** give a congested site's video one shallow tree of its own, and pace the first transmissions of its directives. Then apply the patch, and judge on ten seeds: before any of this, one seed in seven collapsed too.
+
+## At full size
+
+`office-4200`, seed 301, with all corrections, had 80% to 98% of its main video in each second up to the pause of 4% of the members, and 70% over the 20 s. It has not run on the code as committed.
+After that pause the servers sent 130 MB/s for two seconds, which is the office's whole line. Over the run, rescues were half of the egress. Main video fell to 4%, and was 63% five seconds later.
+Nothing bounds the sum of a site's rescues before its link loses messages, and three cells share that link.
+
+## The egress of the main job
+
+Its rise by a quarter of a point is not due to further copies. In `all-browsers` (Oceania, 600, seed 301), copies into a site are 1.09 on 1b181d26 and on later code.
+The office's own egress went from 0.2% to 1.0%, because the server now supplies each entry for 30 or more. That rule was worth the most in `office-wifi`, and stays.

@@ -110,6 +110,6 @@ The relay is no worse on the corrected model. Means of eight scenarios of pages 
 Nearly all of the last difference is `office-wifi`, whose result was then bimodal. After the changes for offices, two new seeds of it gave 95.4% and 98.2% with the exact backlog, and 97.9% and 98.0% with Chromium's.
 So I left the page's limits as they are. A page cannot learn the true backlog, and an estimate from the least window would overfill the queue during a timeout.
 
-**Why it is a patch.** It changes the packets of every simulated page, and two replayed campaign seeds then fail: 9500702 with a programme that lacks a key frame, and 7002065 with 44% of one attendee's picture.
-Both resemble failures of n-campaign13, and neither was traced. The tests of the simulator and the workloads were not run to the end.
-**Next:** trace those two, run all deterministic tests, merge it while no change to the mesh is in progress, and record the comparison sets again.
+**Why it is a patch.** It changes the packets of every simulated page, and on each of three later commits it flipped one test whose seed must pass: twice seed 1 of `TestLastServerOfARegionKeepsManyPagesFromTheFallbackRegion`,
+and then `TestMeshOutlastsARestartOfAllServers/pages`, with 95 dials against a limit of 75. That test exceeds its limit on three of six seeds without the patch (67 to 131), and on four of six with it (57 to 160).
+The two campaign seeds that failed with its first version now pass. **Next:** find why pages dial after a restart of all servers, and then merge it.

@@ -59,3 +59,5 @@ The first version followed every sample. One that waits in a port during a sleep
 A navigation needs no permission, and a page from a private address needs none. So an attendee's, replay's or rehearsal's page whose permission is denied, and which reaches no server of its region, opens itself from one of them.
 It keeps the mesh, which WHEP through the link's own origin would not. The page cannot tell whether that server is up; if not, the user opens the link again.
 A speaker's page only names the permission, because its origin's storage can hold unsaved media. For WebRTC there is no such way out: the candidates themselves are private.
+
+With that permission denied for WebRTC, three pages of an office play without a gap and the report says `address_hidden`. With it granted, they share. No page can share without it, so a check that demands sharing cannot pass.

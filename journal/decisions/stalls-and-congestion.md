@@ -73,7 +73,41 @@ Real congestion, at reduced scale, on seeds 21 and 22:
 The two worse figures are single events: one page on 900 kbit/s had a gap of 3.4 s, and a part of the campus lost video for 3 s. Neither was traced. A healthy campus of 240 does have about
 two false verdicts of a policed path each second. Each paces one member until its next probe passes. Requiring 8 lost packets instead of 4 would remove 61% of them, and a third of the true ones; it was not tried.
 
+## With the allocator and the [later corrections](large-lan-trees.md)
+
+Seeds 501 to 503, which nothing was tuned on. `stalls-cluster` ran before two of those corrections were restricted.
+
+| Scenario | Figure | Target | Result |
+| --- | --- | --- | --- |
+| `office-wifi` | Office's main video | 96% | **95.4**, 98.1, 97.9% |
+| | Audio; egress | 99.9%; 5% | At least 99.97%; at most 3.8% |
+| `policed-udp` | Main video of the office; visitors; homes | 85%; 85%; 97% | At least 90.2%; 91.6%; 99.99% |
+| `starved-udp` | Longest audio gap | 3.5 s | 2.6, 2.4, 2.4 s |
+| `full-office-relay` | Office's main video; longest audio gap | 93%; 3.5 s | 95.9, 98.9, 96.0%; at most 1.1 s |
+| `stalls-go-live` | Collateral audio loss from 10 s on | 1% | At most 0.1% in each second |
+| `stalls-laptops` | Main video | 99.2% | **99.11, 99.16, 99.02%**; the prototype had 99.0% |
+| | Collateral audio loss | 0.002% | **0.006, 0.039, 0.020%** |
+| `stalls-cluster` | Main video | 95% | **91.9**, 99.5, 97.1%; the prototype's mean was 93.3% |
+
+The missed run of `stalls-cluster` has 44% to 73% in its first three seconds of video and 98% later. That of `office-wifi` loses video for 7 s after the pause of 4% of its members.
+In the two runs of `stalls-laptops` that were examined, nearly all collateral loss is in the second after Go live, in one of them mostly on TCP.
+Its main video is at the bound of waiting for a key frame: 0.45% is lost in the stalls and 0.5% after them. The store keeps a chunk for 880 ms, so most stalls leave nothing to decode.
+
+Real congestion, at reduced scale on seeds 401 to 403, with all of those corrections and the [corrected model of SCTP](page-model.md), which 1b181d26 ran without:
+
+| Scenario | Figure | 1b181d26 | Then |
+| --- | --- | --- | --- |
+| `deep-cascade` | Picture; audio | 79 to 81%; 99.0 to 99.5% | 89 to 91%; 99.8 to 99.9% |
+| `congestion-cascade-browsers` | Main video | 99.47, 99.59, 99.13% | **99.17**, 99.71, **98.51%** |
+| `not-a-lan-browsers` | Main video | 94.8, 94.5, 93.7% | **92.0**, 94.7, **93.0%** |
+| `locked-offices` | Main video | 100, 100, 99.96% | **99.89, 99.99**, 99.98% |
+
+**In Chromium.** Six pages ran for two minutes on a busy machine, while a random relay was frozen 24 times for 0.3 to 1.5 s. The others kept 100.0% of their audio and 99.8% of their main video,
+and the frozen page had main video after 0.9 to 2.3 s. Ten more freezes among four pages took up to 2.9 s. The test was not run against a planted bug.
+
 ## What limits the rest
+
+This describes the code before the allocator.
 
 **Go live.** `stalls-cluster` has 25% of its main video in the first two seconds, and 97.4% from 9 s on. In the worse run of `stalls-laptops`, one cell steps down to thumbnails at Go live for 3 s,
 and from 8 s on the run has 99.1% and a collateral loss of 0.0005%. Both wait for credit, and no estimator of a link is involved.

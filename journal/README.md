@@ -144,6 +144,9 @@ Each file of `decisions/` gives one problem, the options that were tried with th
 - [Where the time goes in the full meeting](measurements/where-the-time-goes.md)
 - [New seeds on 11178573, and what the fixes cost](measurements/simulations-11178573.md)
 - [New seeds on a97cb558](measurements/simulations-a97cb558.md)
+- [The main job on 940fd689](measurements/simulations-940fd689.md)
+- [The mesh on the allocator, against 1b181d26](measurements/simulations-ecc548ef.md)
+- [Simulated results of 1203d532](measurements/simulations-1203d532.md)
 - [Processor and memory cost, up to release 1afd69d](measurements/processor-cost.md)
 - [Speed of refill and export, up to release 1afd69d](measurements/recording.md)
 - [Runs on real sockets, up to release 1afd69d](measurements/sockets.md)

@@ -16,7 +16,8 @@ All figures are simulated, on default settings. Each pair is release 1b181d26 un
 The bad seconds are **83% of the release's, against a target of 25%,** and a quarter of the workloads stall, against 8%. The cap was exceeded in 9620124, 9620165 and 9640124.
 
 Many stalls have exactly the same length in both versions, often over 30 s: 9620084, 9620086, 9620095, 9620195, 9630066, 9630095, 9630267, 9640011, 9640024, 9640025, 9640206, 9640226, 9640243 and 9640244.
-These 14 hold 473 of the 1,883 bad seconds. No division of the budget has moved them, so examine next whether their need fits the floor at all.
+These 14 hold 473 of the 1,883 bad seconds. In 9 of them, server-fed attendees are the largest cause of egress, which suggests U7 and U8: more who cannot share than the floor carries.
+Examine next whether their need fits the floor, or the credit that video could earn.
 
 ## Scenarios
 

@@ -133,3 +133,13 @@ The next step is to find why so many pages ask before their supplier says that i
 
 In that run, up to 17,000 packets of uplink trains a second were the largest load for 10 s after each fault, beside 7,000 STUN requests and 4,000 reports. The allowance and the tracker release trains until a cell is
 85% busy, so a busy cell alone is no sign of overload then.
+
+## States of an attendee on TCP
+
+| State of an attendee on TCP | Evidence | It sends its server |
+| --- | --- | --- |
+| Steady | The manifests say so: its cell has 500 such members, ample credit, and no news for 6 s. | One report in four, which counts four times. |
+| Served | Its primary signs the manifests. | Reports. It gets a `Status` on a change, and otherwise every 1 to 10 s, by the size of the audience. |
+| Scarce | The allowance is under 3,400 B/s. | No request, lease or `Fault` for what its supplier's supplier lacks too: the subtree's root asks. |
+| Source stopped | Manifests are overdue at its supplier too. | The same as on the floor. It leaves the search for a server to the seeds. |
+| In doubt | Another server signs, or none has for 2.5 s. | A `Ping` that must be answered. See [failover](../../docs/design/protocol.md#leave-and-failover). |

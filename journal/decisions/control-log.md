@@ -67,3 +67,8 @@ isolated" would take the last survivor out of the load balancer.
 A producer's removal could have revoked the subject for the whole installation. Then removing an attendee would bar that person from
 ever operating, and one meeting's producer would hold power over all others. A removal blocks all of a person's links while that
 meeting runs, and only an operator can revoke for good.
+
+## What a speaker follows
+
+A speaker follows the longest log among its servers. It also keeps each mute, move backstage, removal or end that any server reports, until a log that has that command lifts it. While the longest log has not said whether it lifts one from a shorter log, the affected frames are saved and not sent live. The meeting is live if any of the logs says so. One that some server can lack, also in the fallback region, outlasts a restart of the speaker's program, unless it is an end that only one server has.
+If a pending one is lost, it ends once all servers lack it, or when a producer moves the speaker on stage while no reachable server has it.

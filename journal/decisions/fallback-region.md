@@ -35,3 +35,9 @@ The kept variant is not shown to be better at 2,000 pages. Neither meets the tar
 - The spool's pacer took the longer route for a queue, and speakers dialed after 1.2 s: 96.1% was saved in time. With a reset of
   the pacer and a dial after 230 ms, over 99.9% is.
 - Egress transfers of 32 servers could exceed one packet, so their totals are sent modulo 2^32.
+
+## Steps of the change to a fallback region
+
+The silence of their servers may be a queue of TLS handshakes or a policer, so attendees first ask by HTTP. A newcomer also asks the fallback region whether it has the audience.
+The lost region has its own cells and egress account there. That account takes half of the floor while attendees return current manifests of a region that it does not hear. Both regions share one clock, so the return is an ordinary move.
+Those cells always admit. While they hear the region's coordinator, they assign its table, and an attendee stays only until a server of its own answers.

@@ -30,3 +30,13 @@ A speaker's audio on time over 20 s, of which 12 s have the fault:
 
 A policer above the rate of audio and below that of video keeps a client on UDP, at a lower level. An attendee on TCP costs the
 server a whole feed, and cannot tell that TCP would be faster.
+
+## Remedies for a policer
+
+A policer shows as loss without a queue. Each remedy ends when a probe passes:
+
+| Loss | Remedy |
+| --- | --- |
+| On most paths into a page | The server feeds it over TCP. |
+| Of most of an agent's audio | It moves to TCP. |
+| On a path in a LAN | The supplier paces it, and the consumer relays no main video. A supplier with mostly such paths lowers its rate. |

@@ -68,3 +68,9 @@ A fault still spreads a small region over its **own** servers for 5 to 15 s, as 
 The manifests could name that cell for free, to those who have neighbors.
 
 `homeSearch` stays a separate type. It runs while a primary answers, and its probes should wait in the queue.
+
+## Steps of a failover
+
+A member whose media has stopped holds its next delivery report until the primary answers, so that after a failure the backup gets that credit.
+While credit is ample, a server without attendees also keeps most of its floor for that. Members on TCP then spread the dials of their next backup.
+While neither its primary nor its backup answers, an attendee probes the other servers: one, and twice as many after each further handshake time. The first that answers becomes the backup.

@@ -62,3 +62,11 @@ no run was long enough to measure that. In a wide office of 80 whose laptops are
 | Only a whole ramp passes; suspension of 10 s | 100.00% each | On seed 103 the picture fell to 3%: an entry without children blocked every other copy, and those left at the audio level hid the quarter. |
 
 The choice of the entry was not measured alone.
+
+## The response to a full link
+
+If a key frame overflows the queue of a site's link, the entry has its suppliers pace video. The link counts as full when an eighth of the members lose messages, or the entry of an untested link does.
+The cell then tells the other members to ask it for nothing for 10 s, and adds no copy of video until padding passes or a minute is over.
+
+If two successive entries or a quarter of the members of a congested site lower their level, the tracker limits the whole site to it.
+The limit ends when padding at the rate of two copies reaches the entry, or after a minute, which doubles with each recurrence.

@@ -35,3 +35,13 @@ After the host's stalls of up to 0.9 s, the delay returned to its median within 
 The first version closed ffmpeg's input after an unsupported codec. ffmpeg then flushed the other track, which replaced the working publisher. It is now killed.
 
 The agent now demultiplexes and dates both protocols itself, and runs one ffmpeg for each track. See o1, o2 and v2 in `../bugs`, which also have the current delays.
+
+## Bounds of a capture time
+
+| Input | Earliest capture time | Latest capture time |
+| --- | --- | --- |
+| RTMP, SRT | Its timestamp plus the least delay of any packet where it enters the agent, less SRT's latency. That delay may grow by 0.1%, for clock drift. | The same with the least delay of this and the later packets. |
+| WHIP | The same, except that a pause after which the delay is constant counts as a stopped clock. | The same. |
+
+Each track of RTMP or SRT has an ffmpeg process of its own, which keeps the timestamps. So a missing or slow track changes no date. If one track always arrives later, both play later by as much, and the recording is unchanged.
+A connection's first frames are held for 0.25 s, and for up to 15 s while media arrives at over 1.2 times real time, since only the end of that backlog dates it.

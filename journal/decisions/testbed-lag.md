@@ -67,3 +67,12 @@ That moves it toward the simulator. With seed 731 the run in real time was inval
 - **Only `observed`,** as in the prototype. All pages could be equally far behind, and the servers would see a network with that much more delay.
 - **Running pages ahead of real time** to absorb stalls. What packets to servers gain, packets from servers lose. Not tried.
 - **Slowing the servers' clocks.** They would no longer be unmodified.
+
+## The reported lags
+
+| Lag | How late packets are |
+| --- | --- |
+| `observed` | On the clock of the host that handles them. An attendee's clock follows its events' due times. |
+| `server` | At servers, in real time. |
+| `transfer` | On arrival from another worker, in real time. |
+| `real_time` | Everywhere, in real time. |

@@ -146,11 +146,15 @@ func TestEveryKindOfStoredDataPassesThroughEveryOperation(t *testing.T) {
 		checkFilesAreClaimed(t, kinds, getFiles(index))
 	}
 
+	// Two kinds can share a file, and its truncation removes the marker of the second. So all files are selected first.
+	var damagedPaths []string
 	for _, kind := range kinds {
 		if kind.hasData != nil {
-			path := filepath.Join(meeting.getDataDirectory("lab-1"), kind.listFiles(getFiles(0))[0])
-			testutil.CheckNoError(t, os.Truncate(path, 10))
+			damagedPaths = append(damagedPaths, kind.listFiles(getFiles(0))[0])
 		}
+	}
+	for _, path := range damagedPaths {
+		testutil.CheckNoError(t, os.Truncate(filepath.Join(meeting.getDataDirectory("lab-1"), path), 10))
 	}
 	waitForKinds("damage", kinds, getFiles(0))
 

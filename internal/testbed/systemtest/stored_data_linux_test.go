@@ -123,6 +123,20 @@ func listStoredKinds(t *testing.T, sealed ranges.Set, video []byte) []storedKind
 	}
 }
 
+// damageOneFileOfEachKind selects all files first: two kinds can share one, and its truncation removes the marker of the second.
+func damageOneFileOfEachKind(t *testing.T, kinds []storedKind, directory string) {
+	t.Helper()
+	var paths []string
+	for _, kind := range kinds {
+		if kind.hasData != nil {
+			paths = append(paths, kind.listFiles(os.DirFS(directory))[0])
+		}
+	}
+	for _, path := range paths {
+		testutil.CheckNoError(t, os.Truncate(filepath.Join(directory, path), 10))
+	}
+}
+
 func TestEveryKindOfStoredDataPassesThroughEveryOperation(t *testing.T) {
 	t.Parallel()
 	testutil.FindProgram(t, "ffmpeg")
@@ -146,16 +160,7 @@ func TestEveryKindOfStoredDataPassesThroughEveryOperation(t *testing.T) {
 		checkFilesAreClaimed(t, kinds, getFiles(index))
 	}
 
-	// Two kinds can share a file, and its truncation removes the marker of the second. So all files are selected first.
-	var damagedPaths []string
-	for _, kind := range kinds {
-		if kind.hasData != nil {
-			damagedPaths = append(damagedPaths, kind.listFiles(getFiles(0))[0])
-		}
-	}
-	for _, path := range damagedPaths {
-		testutil.CheckNoError(t, os.Truncate(filepath.Join(meeting.getDataDirectory("lab-1"), path), 10))
-	}
+	damageOneFileOfEachKind(t, kinds, meeting.getDataDirectory("lab-1"))
 	waitForKinds("damage", kinds, getFiles(0))
 
 	newCommandRunner(t, meeting, "drain")(0, "has drained", "lab-3")

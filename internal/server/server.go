@@ -141,6 +141,14 @@ func (server *Server) ReserveResponse(now clock.Instant, byteCount int, isTLS bo
 	return server.groups[0].pool.ReserveSpareBytes(now, byteCount)
 }
 
+// admissionResponseBytes is the answer to an admission check, with the headers of HTTP, TLS and TCP and its acknowledgments.
+const admissionResponseBytes = 400
+
+// DebitAdmissionCheck debits the answer to attendee.Config.CheckServer of the authenticated subject. Any goroutine may call it.
+func (server *Server) DebitAdmissionCheck(now clock.Instant, subject string) {
+	server.handshakePool.Load().DebitAdmissionCheck(now, subject, admissionResponseBytes, server.handshakeBytes)
+}
+
 // SetSubnets replaces the subnet map, which may be nil. Any goroutine may call it.
 func (server *Server) SetSubnets(subnets *subnet.Map) {
 	server.postToCells(func(target *cell.Cell, now clock.Instant) { target.HandleSubnets(now, subnets) })

@@ -123,9 +123,6 @@ Most belong to sites, uplinks, viewers and the cap's accounting, which no alloca
 
 ## What remains
 
-- **The cap is exceeded after some pauses (n-cap1), which the release did not do.** Workloads 9620165 and 9620124 send at least 6% and 3% over the floor, for 3.1 and 2.2 s; 9640124 did on an earlier commit.
-  Both fill their floor, and the old backoff probably left the room for bytes that are debited late. In the second, 256 handshakes were answered in one second and 117 debited; the rest followed within 2 s.
-  In the first, handshakes were debited in time, and TCP sent about the excess, 0.54 MB, in the second of the pause. That cause is not confirmed. Untried: reserve answered handshakes until their debit, and leave a margin while a sibling is silent.
 - The tracker still sets the levels and reads the budget for its lag targets. The allocator steers levels only through admission and eviction.
 - The scheduler assigns priorities and reserves. It has no queues or deadlines.
 - **A cell that is short of processor time stays so.** On machines, a failover or a move made its seeds late. Every page then asked for audio: 20,000 to 55,000 rescues and up to 95,000 refusals a second in one cell. Serving only relays meanwhile is untried.

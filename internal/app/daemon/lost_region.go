@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 	"time"
 
 	"example.com/meshrelay/internal/app/httpapi"
@@ -49,7 +50,7 @@ func (participant *Participant) isRegionHosted(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, regionPingTimeout)
 	defer cancel()
 	admission, _ := httpapi.TryServers(ctx, participant.listServerURLs(fallback), func(ctx context.Context, serverURL string) (httpapi.Admission, error) {
-		return fetchAdmission(ctx, participant.HTTPClient, serverURL, participant.getRegionName())
+		return participant.fetchAdmission(ctx, serverURL, participant.getRegionName())
 	})
 	return admission.IsRegionLost
 }
@@ -90,19 +91,20 @@ func pingServer(ctx context.Context, client *http.Client, serverURL string) erro
 
 // checkServer implements attendee.Config.CheckServer.
 func (agent *Attendee) checkServer(server *deployment.Server) {
-	name, serverURL, client := server.Name, server.URL, cmp.Or(agent.Participant.HTTPClient, http.DefaultClient)
+	name, serverURL := server.Name, server.URL
 	go func() {
 		ctx, cancel := context.WithTimeout(context.Background(), attendee.ServerCheckTimeout)
 		defer cancel()
-		admission, err := fetchAdmission(ctx, client, serverURL, "")
+		admission, err := agent.Participant.fetchAdmission(ctx, serverURL, "")
 		if admission.IsAdmitting || err != nil && ctx.Err() == nil {
 			agent.host.Call(func(now clock.Instant) { agent.machine.HandleServerCheck(now, name, err == nil) })
 		}
 	}()
 }
 
-func fetchAdmission(ctx context.Context, client *http.Client, serverURL, regionName string) (admission httpapi.Admission, err error) {
-	response, err := httpapi.SendRequest(ctx, client, http.MethodGet, serverURL+httpapi.AdmissionPath+"?region="+url.QueryEscape(regionName), "", nil)
+func (participant *Participant) fetchAdmission(ctx context.Context, serverURL, regionName string) (admission httpapi.Admission, err error) {
+	client, requestURL := cmp.Or(participant.HTTPClient, http.DefaultClient), serverURL+httpapi.AdmissionPath+"?region="+url.QueryEscape(regionName)
+	response, err := httpapi.SendRequest(ctx, client, http.MethodPost, requestURL, "", strings.NewReader(participant.Token))
 	if err != nil {
 		return admission, err
 	}

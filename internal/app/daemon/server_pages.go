@@ -47,6 +47,7 @@ func (process *Server) mountPages() error {
 		AddPage:                   func(claims auth.Claims, site string) func() { return process.console.AddPage(claims, site) },
 		ListAlternativeServerURLs: cacheResult(func() []string { return process.console.ListAlternativeServerURLs() }),
 		Text:                      &process.text.feed,
+		DebitAdmissionCheck:       func(subject string) { process.Machines.DebitAdmissionCheck(native.ReadClock(), subject) },
 		ReserveTextBytes: func(byteCount int) bool {
 			return process.Machines.ReserveResponse(native.ReadClock(), byteCount, false)
 		},

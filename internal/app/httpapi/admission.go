@@ -1,6 +1,7 @@
 package httpapi
 
 // AdmissionPath is where a server answers with its Admission. The request needs no token, and waits in no queue of handshakes.
+// An attendee posts its token, so that the answer counts as egress.
 const AdmissionPath = "/api/admission"
 
 // Admission tells an attendee without a session whether a server runs.

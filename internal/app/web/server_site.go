@@ -3,6 +3,7 @@ package web
 import (
 	"cmp"
 	"errors"
+	"io"
 	"net/http"
 	"net/netip"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"example.com/meshrelay/internal/app/gateway"
 	"example.com/meshrelay/internal/app/httpapi"
 	"example.com/meshrelay/internal/app/pagepeer/bundle"
+	"example.com/meshrelay/internal/base/suite"
 	"example.com/meshrelay/internal/link/session"
 	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/protocol/control"
@@ -50,6 +52,8 @@ type ServerSiteConfig struct {
 	IsRegionLost func(region int) bool
 	// IsAdmitting reports whether the cells accept sessions. It may be nil, and must be cheap.
 	IsAdmitting func() bool
+	// DebitAdmissionCheck charges an answer to the attendee with subject to the egress budget. It may be nil.
+	DebitAdmissionCheck func(subject string)
 	// IsDelayingHandshakes reports whether WebSockets wait for the egress budget. It may be nil, and must be cheap.
 	IsDelayingHandshakes func() bool
 	// IsResuming is the argument of httpapi.DelayRequest. It must be cheap.
@@ -103,6 +107,7 @@ func MountServerSite(mux *http.ServeMux, siteConfig ServerSiteConfig) {
 	mux.Handle("GET /api/ping", httpapi.NoContentHandler)
 	mux.Handle("GET /api/handshakes", httpapi.AllowCrossOrigin(http.HandlerFunc(site.serveHandshakeState)))
 	mux.Handle("GET "+httpapi.AdmissionPath, httpapi.AllowCrossOrigin(http.HandlerFunc(site.serveAdmission)))
+	mux.Handle("POST "+httpapi.AdmissionPath, httpapi.AllowCrossOrigin(http.HandlerFunc(site.serveAdmissionCheck)))
 	mux.Handle("GET /api/availability", httpapi.AllowCrossOrigin(httpapi.HandlerFunc(site.serveAvailability)))
 	mux.Handle("OPTIONS /api/events", httpapi.NoContentHandler)
 	mux.Handle("GET /api/events", httpapi.AllowCrossOrigin(httpapi.HandlerFunc(site.serveEvents)))
@@ -206,7 +211,19 @@ func (site *serverSite) serveAvailability(writer http.ResponseWriter, _ *http.Re
 	return nil
 }
 
-// serveAdmission answers attendee.Config.CheckServer. An error status would be taken for that of a reverse proxy whose server is down.
+// serveAdmissionCheck answers attendee.Config.CheckServer. The token is the body, since a header would cost a page a preflight request.
+// Only a valid one is debited, so that others take nothing from the media.
+func (site *serverSite) serveAdmissionCheck(writer http.ResponseWriter, request *http.Request) {
+	const maxTokenBytes = 8 << 10
+	token, _ := io.ReadAll(io.LimitReader(request.Body, maxTokenBytes)) // A part of a token is not valid.
+	keys := site.FindGuestSigner.SelectTokenKeys(&site.Deployment.Deployment, string(token))
+	if claims, err := auth.VerifyToken(suite.Standard{}, keys, string(token), time.Now()); err == nil && site.DebitAdmissionCheck != nil {
+		site.DebitAdmissionCheck(claims.Subject)
+	}
+	site.serveAdmission(writer, request)
+}
+
+// serveAdmission always succeeds. An error status would be taken for that of a reverse proxy whose server is down.
 func (site *serverSite) serveAdmission(writer http.ResponseWriter, request *http.Request) {
 	region, err := site.Deployment.FindRegion(request.URL.Query().Get("region"))
 	httpapi.WriteJSON(writer, httpapi.Admission{

@@ -45,6 +45,8 @@ type fixture struct {
 	state     web.AttendeeState
 	joinCount int
 	hasBudget bool
+	// debitedSubjects are the arguments of DebitAdmissionCheck.
+	debitedSubjects []string
 	// missedSnapshot is the state that the server learns when it resumes.
 	missedSnapshot atomic.Pointer[control.Snapshot]
 }
@@ -72,6 +74,7 @@ func newFixture(t *testing.T) *fixture {
 	serverMux := http.NewServeMux()
 	web.MountServerSite(serverMux, web.ServerSiteConfig{
 		ListAlternativeServerURLs: func() []string { return nil },
+		DebitAdmissionCheck:       func(subject string) { test.debitedSubjects = append(test.debitedSubjects, subject) },
 		IsResuming: func() bool {
 			missed := test.missedSnapshot.Swap(nil)
 			if missed != nil {

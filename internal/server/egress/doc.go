@@ -66,7 +66,7 @@
 // lost all servers spread those dials over time. A server answers attendees' TLS handshakes in order as its budget
 // permits, those from the address of a silent attendee first, and closes a connection that has waited for 15 s. A waiting connection raises no budget. Health checks,
 // speakers, reverse proxies and connections that offer HTTP/2 never wait. Those connections, pages and other HTTP
-// responses are not charged.
+// responses are not charged, except for the admission checks of attendees.
 //
 // TCP also sends acknowledgments and retransmissions on its own. A cell reads their bytes from the Linux kernel every
 // 100 ms and debits them, and a window also counts what was queued at its start. Siblings leave unused what a server

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"fmt"
 	"net/netip"
 	"time"
 
@@ -27,6 +28,7 @@ func (program *serverProgram) ReceivePacket(now time.Duration, port uint16, sour
 	if program.Cells[0].IsAdmitting() {
 		response[checkBytes-1] = 1
 	}
+	program.DebitAdmissionCheck(program.machineSet[0].clock.ReadClock(now), string(data))
 	program.machineSet[0].host.SendPacket(now, checkPort, source, response[:])
 }
 
@@ -39,6 +41,8 @@ type checkRequest struct {
 type checkClient struct {
 	*machine
 	program *attendee.Attendee
+	// subject stands for the token in a request.
+	subject string
 	// pendingRequests await their response.
 	pendingRequests map[netip.AddrPort]checkRequest
 }
@@ -52,7 +56,7 @@ func (client *checkClient) checkServer(server *deployment.Server) {
 		client.CloseStream(endpoint)
 	}
 	client.pendingRequests[endpoint.Address] = checkRequest{server.Name, client.shard.GetTime()}
-	client.SendPacket(endpoint, make([]byte, checkBytes))
+	client.SendPacket(endpoint, fmt.Appendf(nil, "%*s", checkBytes, client.subject))
 }
 
 // ReceivePacket implements link.Receiver.

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/protocol/settings"
-	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/plan"
 	"example.com/meshrelay/internal/testbed/scenario"
 	"example.com/meshrelay/internal/testbed/simulator"
@@ -13,7 +12,7 @@ import (
 	"example.com/meshrelay/internal/testbed/workload"
 )
 
-// The audio of 646 attendees fills the floor when two servers pause, and hundreds dial again.
+// The audio of 646 attendees fills the floor when two servers pause, and hundreds dial again or check by HTTP whether the servers run.
 func TestRegionWithAFullFloorKeepsTheCapAfterAPause(t *testing.T) {
 	t.Parallel()
 	source, err := scenario.Parse("workload.yaml", []byte(workload.Draw(9620165).FormatScenario()))
@@ -21,8 +20,7 @@ func TestRegionWithAFullFloorKeepsTheCapAfterAPause(t *testing.T) {
 	source.Duration = 9 * time.Second
 	outcome, err := simulator.Run(t.Context(), simulator.Options{Settings: settings.GetDefaults(), Plan: plan.New(source)})
 	testutil.CheckNoError(t, err)
-	bug := knownbug.ExpectFailure(t, "n-cap1", `^egress_cap is (\d+),`).WithMaximum(40)
 	if tickCount := outcome.Result.Violations["egress_cap"]; tickCount > 0 {
-		bug.Errorf("egress_cap is %d, expected 0", tickCount)
+		t.Errorf("egress_cap is %d, expected 0", tickCount)
 	}
 }

@@ -73,12 +73,13 @@ export function openServerSocket(url, protocol, connectedURL) {
  * Returns true if the server at url admits attendees, and false if it is down. The result is undefined if it is not ready or does not answer in time.
  * @param {string} url
  * @param {number} timeoutMs
+ * @param {string} token lets the server charge its answer to the egress budget
  * @returns {Promise<boolean | undefined>}
  */
-export async function checkServer(url, timeoutMs) {
+export async function checkServer(url, timeoutMs, token = "") {
   const signal = AbortSignal.timeout(timeoutMs);
   try {
-    const response = await fetch(`${url}/api/admission`, { cache: "no-store", signal });
+    const response = await fetch(`${url}/api/admission`, { method: "POST", body: token, signal });
     return response.ok && ((await response.json()).is_admitting || undefined);
   } catch {
     return signal.aborted ? undefined : false;

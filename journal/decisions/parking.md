@@ -63,6 +63,9 @@ its own region's chunks and speakers. The home region now takes over the parked 
 The testbed built its regions before their servers, so each counted as parked and got no cells for a guest region. That broke every simulation with a fallback region:
 "no servers" is a state that a half-built deployment has too.
 
+A rebroadcast for another time zone is usually planned for the day after the meeting, just when the operator parks. It had no server then, and nothing said so.
+`park` now names it, and a parked region cannot be chosen. Refusing to park was rejected, since the operator may resume in time.
+
 ## Tests
 
 `TestParkingAndResumingLoseNothing` kills the command and a random server at five steps, once with its disk. Seeds 1 to 9 pass; `-parking.seeds` runs more.
@@ -71,12 +74,16 @@ Removing the rule for empty regions, the notes in the seals or the copy of the t
 ## Measurements
 
 `BenchmarkParking` moved 2 GB from three servers to three in 55 s, of which about 25 s are the two rolling reopenings. All six processes shared two cores, on a machine with a load average near 80.
-The home disks held 1.001 times the recording, and only the first home server read from the other region. The audience's size matters only through the reports, which were not timed.
+The home disks held 1.001 times the recording, and only the first home server read from the other region.
+With the report of 100,000 attendees as well, it took 77 s, on another machine whose 32 cores were all in use, and the home region's report had all of them.
+
+**A real first boot.** Six Debian 12 systems from `debootstrap` booted under `systemd-nspawn`, in network namespaces without a route out, with the files as the NoCloud user data of cloud-init 22.4.2.
+Each downloaded the package, verified and installed it, and started its unit. `check` passed within 19 s of the boot, `park` took 14 s and left the parked units inactive, and two new hosts passed `check` 18 s after theirs.
+That ran without TLS, and their image had curl and ffmpeg already.
 
 ## Limits
 
 - A region that was restored before it was parked leaves its meetings of that time unverified, even if it had sealed them.
 - A region that had lost its control log of a meeting counts as read once it is parked. The speakers' marks still apply.
-- A rebroadcast that names only parked regions has no server to play it, and nothing warns of that.
 - A disk from before the parking runs as a partitioned region until it reaches a home server.
-- No host has run the script of a cloud-init file. The schema of cloud-init 22.4.2 accepts the file, and its decoder returns the keys. The tests unpack the files and start the server on them.
+- No cloud provider's host has booted with a cloud-init file. The tests unpack the files and start the server on them.

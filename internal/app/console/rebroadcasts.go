@@ -52,10 +52,10 @@ func (console *Console) prepareRebroadcast(command meetingCommand) (action contr
 	return control.NewRebroadcast(name, source, body.StartTime, regions), console.recordEnd(command.snapshot)
 }
 
-// normalizeRegions returns the deployment's spelling of names, sorted and without repetitions.
+// normalizeRegions returns the deployment's spelling of names, sorted and without repetitions. It refuses a parked region.
 func (console *Console) normalizeRegions(names []string) (regions []string, err error) {
 	for _, name := range names {
-		index, err := console.Deployment.FindRegion(strings.TrimSpace(name))
+		index, err := console.Deployment.FindUnparkedRegion(strings.TrimSpace(name))
 		if err != nil {
 			return nil, httpapi.NewProblem(http.StatusBadRequest, "%v", err)
 		}

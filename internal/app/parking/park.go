@@ -4,9 +4,12 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
+	"example.com/meshrelay/internal/app/console"
+	"example.com/meshrelay/internal/app/httpapi"
 	"example.com/meshrelay/internal/protocol/deployment"
 )
 
@@ -41,7 +44,27 @@ func (operator *Operator) Park(ctx context.Context, homeName string) error {
 	} else {
 		fmt.Fprintf(operator.Output, "There is no link_url, so a link that names a parked server needs the host name of a server of %s instead.\n", home.Name)
 	}
+	operator.warnOfRebroadcasts(ctx, home)
 	return nil
+}
+
+// warnOfRebroadcasts names each planned rebroadcast that has a region other than home, where nobody can join it.
+func (operator *Operator) warnOfRebroadcasts(ctx context.Context, home deployment.Region) {
+	var list console.MeetingList
+	client, err := operator.newClient(home.ListServers()[0])
+	if err == nil {
+		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+		defer cancel()
+		list, err = client.ListMeetings(ctx)
+	}
+	if err != nil {
+		fmt.Fprintf(operator.Output, "Warning: look for planned rebroadcasts with `meshrelay meeting list`, since they could not be read: %v\n", err)
+	}
+	for _, meeting := range list.Meetings {
+		if meeting.Source != "" && meeting.State == console.PlannedState && !slices.Equal(meeting.Regions, []string{home.Name}) {
+			fmt.Fprintf(operator.Output, "Warning: the rebroadcast %s at %s will not reach the parked regions, unless you resume them before.\n", meeting.Name, httpapi.FormatTime(meeting.StartTime))
+		}
+	}
 }
 
 // moveAllData returns nil once the servers of leaving accept no new data, and each server of home has all of theirs.

@@ -18,7 +18,7 @@ const peerDialTimeout = 1200 * time.Millisecond
 type peerDialer struct{ *Attendee }
 
 func (dialer peerDialer) DialSupplier(directive *wire.Directive, owner *mesh.Supplier) peerlink.Session {
-	dialer.env.Logger.Debug("supplier dialed", "peer", directive.Peer)
+	dialer.env.Logger.Debug("supplier dialed", "peer", directive.Peer, "stripes", directive.Stripes)
 	if directive.UsesDataChannel && dialer.channels != nil {
 		return dialer.channels.Dial(directive, owner)
 	}

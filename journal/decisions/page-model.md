@@ -82,9 +82,9 @@ The model now has four checks at 0.9 s, which is fitted to that figure. Its idle
 - A site's NAT always allows hairpinning, which helps a cone NAT without mDNS.
 - Its TCP is the model of the server's BBR in both directions. A laptop's CUBIC may measure its uplink lower.
 
-## Backoff, bursts and `bufferedAmount`: not merged
+## Backoff, bursts and `bufferedAmount`
 
-Three things in the source of Chromium's stack are missing from the model. [The patch](../patches/dcsctp-model.patch) adds them, with tests of the first two.
+Three things in the source of Chromium's stack were missing from the model. It now has them, with tests of the first two.
 
 - `bufferedAmount` falls only when the queue is empty, or by over 100 KiB (`SctpDataChannel::MaybeSendOnBufferedAmountChanged`). The page's limits of 12 to 60 kB therefore bound what was sent since the queue was last empty, not what waits.
 - The retransmission timeout doubles, up to 3 s. But each new message repeats the FORWARD-TSN chunk, at most once per round trip, and its answer resets the timer. So the backoff grows only while the path is down.
@@ -110,6 +110,9 @@ The relay is no worse on the corrected model. Means of eight scenarios of pages 
 Nearly all of the last difference is `office-wifi`, whose result was then bimodal. After the changes for offices, two new seeds of it gave 95.4% and 98.2% with the exact backlog, and 97.9% and 98.0% with Chromium's.
 So I left the page's limits as they are. A page cannot learn the true backlog, and an estimate from the least window would overfill the queue during a timeout.
 
-**Why it is a patch.** It changes the packets of every simulated page, and on each of three later commits it flipped one test whose seed must pass: twice seed 1 of `TestLastServerOfARegionKeepsManyPagesFromTheFallbackRegion`,
+**Why it was merged late.** It changes the packets of every simulated page, and on each of three later commits it flipped one test whose seed must pass: twice seed 1 of `TestLastServerOfARegionKeepsManyPagesFromTheFallbackRegion`,
 and then `TestMeshOutlastsARestartOfAllServers/pages`, with 95 dials against a limit of 75. That test exceeds its limit on three of six seeds without the patch (67 to 131), and on four of six with it (57 to 160).
-The two campaign seeds that failed with its first version now pass. **Next:** find why pages dial after a restart of all servers, and then merge it.
+The two campaign seeds that failed with its first version now pass.
+
+Most of those dials are no lost links. A cell without credit withdraws the relays' second paths of audio, and assigns them again about 6 s after the restart, so the count depended on whether
+that fell into the run. On five seeds there were 48 to 71 such dials, and 8, 8, 24, 37 and 112 others. The test now bounds the two kinds separately.

@@ -38,7 +38,8 @@ type Driver interface {
 	ConnectAssociation(id AssociationID, remote *Remote)
 	// SendMessage copies message.
 	SendMessage(id AssociationID, message []byte)
-	// GetBacklogBytes returns what earlier events have sent and SCTP has not yet transmitted.
+	// GetBacklogBytes returns at least what earlier events have sent and SCTP has not yet transmitted. In Chromium it falls only
+	// when that is nothing, or by over 100 KiB, so below that it is all that was sent since the queue was last empty.
 	GetBacklogBytes(id AssociationID) int
 	// CloseAssociation releases the peer connection, after an attempt to transmit its last messages.
 	CloseAssociation(id AssociationID)

@@ -26,7 +26,8 @@ const (
 	WireOverheadBytes = 80
 
 	// Video is dropped above maxVideoBacklogBytes for each stripe of an association, which holds its part of a key frame. Any
-	// other packet is dropped above maxBacklogBytes. The receiver then has the time to get it elsewhere.
+	// other packet is dropped above maxBacklogBytes. The receiver then has the time to get it elsewhere. All limits are below
+	// the step of Driver.GetBacklogBytes, so they bound what was sent since the queue was last empty.
 	maxVideoBacklogBytes = 12_000
 	maxBacklogBytes      = 24_000
 	// On a LAN the receiver has no other source, and SCTP's least window passes maxLANVideoBacklogBytes in about 150 ms.

@@ -8,10 +8,14 @@ import (
 	"testing"
 	"time"
 
+	"example.com/meshrelay/internal/protocol/media/stripe"
 	"example.com/meshrelay/internal/testbed/checker"
 	"example.com/meshrelay/internal/testbed/scenario"
 	"example.com/meshrelay/internal/testbed/simulator"
 )
+
+// A record about stripe.SecondBase alone is also counted under its message with secondPathSuffix.
+const secondPathSuffix = " for a second path"
 
 // logCounter counts the log records from startTime on by their message.
 type logCounter struct {
@@ -27,9 +31,14 @@ func (counter *logCounter) WithGroup(string) slog.Handler      { return counter 
 func (counter *logCounter) Handle(_ context.Context, record slog.Record) error {
 	counter.mutex.Lock()
 	defer counter.mutex.Unlock()
+	var isCounted, isSecondPath bool
 	for attribute := range record.Attrs {
-		if attribute.Key == "at" && attribute.Value.Duration() >= counter.startTime {
-			counter.counts[record.Message]++
+		isCounted = isCounted || attribute.Key == "at" && attribute.Value.Duration() >= counter.startTime
+		isSecondPath = isSecondPath || attribute.Key == "stripes" && attribute.Value.Any() == stripe.GetMask(stripe.SecondBase)
+	}
+	if isCounted {
+		if counter.counts[record.Message]++; isSecondPath {
+			counter.counts[record.Message+secondPathSuffix]++
 		}
 	}
 	return nil
@@ -104,8 +113,13 @@ events:
   - {at: 1s, action: kill_server, server: {region: east, index: 2}, for: 7s}`)
 			source.Regions[0].AttendeeCount, source.BrowserShare = attendeeCount, pageShare
 			result, counts := simulateAndCountLogs(t, source)
-			if dialCount, adoptionCount := counts["supplier dialed"], counts["timeline adopted"]; dialCount > attendeeCount/4 || adoptionCount < attendeeCount/2 {
-				t.Errorf("%d links were opened and %d attendees adopted the timeline, expected at most %d and at least %d", dialCount, adoptionCount, attendeeCount/4, attendeeCount/2)
+			// A cell without credit withdraws the relays' second paths of audio, and assigns them again once it has credit.
+			secondPathCount := counts["supplier dialed"+secondPathSuffix]
+			if secondPathCount > attendeeCount/4 {
+				t.Errorf("%d second paths were opened, expected at most %d", secondPathCount, attendeeCount/4)
+			}
+			if dialCount, adoptionCount := counts["supplier dialed"]-secondPathCount, counts["timeline adopted"]; dialCount > attendeeCount/8 || adoptionCount < attendeeCount/2 {
+				t.Errorf("%d other links were opened and %d attendees adopted the timeline, expected at most %d and at least %d", dialCount, adoptionCount, attendeeCount/8, attendeeCount/2)
 			}
 			checkAtLeast(t, "audio_on_time from 2 s after the restart", getMean(result, 10, 14, getAudioShare), 0.999)
 			checkAtLeast(t, "main_on_time from 4 s after the restart", getMean(result, 12, 14, getMainShare), 0.99)

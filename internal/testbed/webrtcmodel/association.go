@@ -256,6 +256,8 @@ func (own *association) handlePacket(source netip.AddrPort, received *packet) {
 		own.handleData(received)
 	case received.kind == acknowledgmentKind:
 		own.handleAcknowledgment(received)
+	case received.kind == forwardKind:
+		own.handleForward(received)
 	case received.kind == closeKind:
 		own.isOpen = false
 		own.stack.Machine.HandleAssociationClosed(own.stack.now, own.id)

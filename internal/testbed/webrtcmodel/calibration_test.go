@@ -46,6 +46,8 @@ type path struct {
 	delay            time.Duration
 	loss             float64
 	sender, receiver *end
+	// isDown loses every packet.
+	isDown bool
 }
 
 // end is the machine of one stack.
@@ -97,7 +99,7 @@ func (own *end) runAfter(delay time.Duration, task func()) {
 
 func (own *end) sendDatagram(destination netip.AddrPort, data []byte, wireBytes int) {
 	own.sentBytes += wireBytes
-	if packet := bytes.Clone(data); !own.losses.isLost(own.path.loss) {
+	if packet := bytes.Clone(data); !own.losses.isLost(own.path.loss) && !own.path.isDown {
 		own.other.runAfter(own.path.delay, func() { own.other.HandlePacket(own.path.Now, node.Endpoint{Address: destination}, packet) })
 	}
 }

@@ -27,6 +27,8 @@ const (
 	// The value of acknowledgmentKind is the highest TSN received. Bit n of extra is set if the TSN n below it was received.
 	acknowledgmentKind
 	closeKind
+	// forwardKind is a FORWARD-TSN chunk, which abandons all up to the TSN in value.
+	forwardKind
 )
 
 type packet struct {

@@ -23,6 +23,13 @@ const (
 	fragmentationWindow = 6 * mtuBytes
 	// A chunk leaves the window with the first acknowledgment that misses it, and counts as lost with lossMissCount of them.
 	lossMissCount = 3
+	// Each timeout in a row doubles the next, up to maxRetransmissionTimeout.
+	maxRetransmissionTimeout = 3 * time.Second
+	maxForwardInterval       = 200 * time.Millisecond
+	// One message, acknowledgment or timeout releases at most four packets, into which small messages are bundled.
+	maxBurstBytes = 4 * mtuBytes
+	// bufferedAmount falls only when the queue is empty, or when over bufferedAmountStep have left it.
+	bufferedAmountStep = 100 << 10
 )
 
 type queuedMessage struct {
@@ -33,6 +40,7 @@ type queuedMessage struct {
 type sentChunk struct {
 	tsn                  uint32
 	byteCount, missCount int
+	sendTime             clock.Instant
 }
 
 type sctpState struct {
@@ -40,6 +48,15 @@ type sctpState struct {
 	inFlight []sentChunk
 	// All amounts are in bytes.
 	inFlightBytes, window, threshold, partialAcknowledged int
+	// uncountedBytes have left the queue, and are still part of bufferedAmount.
+	uncountedBytes int
+	// timeoutCount is the number of retransmission timeouts since the last acknowledgment.
+	timeoutCount int
+	// abandonedTSN is the last one that a timeout has given up.
+	abandonedTSN    uint32
+	nextForwardTime clock.Instant
+	// roundTrip is the last sample.
+	roundTrip time.Duration
 	// fragmentedBytes of the oldest queued message have been sent.
 	fragmentedBytes int
 	// lastTSN is the last one sent. A loss up to recoveryTSN belongs to the last reduction of the window.
@@ -50,14 +67,19 @@ type sctpState struct {
 }
 
 func newSCTPState() sctpState {
-	return sctpState{window: initialWindow, threshold: math.MaxInt, receivedMask: math.MaxUint32}
+	return sctpState{window: initialWindow, threshold: math.MaxInt, roundTrip: maxForwardInterval, receivedMask: math.MaxUint32}
 }
 
 func (own *association) enqueueMessage(message []byte) {
 	state := &own.sctp
-	if len(state.queue) > 0 || !own.transmitMessage(message) {
+	hasQueue := len(state.queue) > 0
+	if hasQueue || !own.transmitMessage(message) {
 		state.queue = append(state.queue, queuedMessage{time: own.stack.now, data: bytes.Clone(message)})
 	}
+	if hasQueue {
+		own.drainQueue()
+	}
+	own.sendForward()
 }
 
 // transmitMessage sends as much of the oldest message as the window allows, and reports whether that completes it. The last
@@ -83,10 +105,10 @@ func (own *association) transmitChunk(message []byte, byteCount int) {
 		wireBytes += datachannel.WireOverheadBytes
 	}
 	if len(state.inFlight) == 0 {
-		own.setTimer(retransmissionTimer, retransmissionTimeout)
+		own.restartRetransmissionTimer()
 	}
 	state.lastTSN++
-	state.inFlight = append(state.inFlight, sentChunk{tsn: state.lastTSN, byteCount: byteCount + chunkHeaderBytes})
+	state.inFlight = append(state.inFlight, sentChunk{tsn: state.lastTSN, byteCount: byteCount + chunkHeaderBytes, sendTime: own.stack.now})
 	state.inFlightBytes += byteCount + chunkHeaderBytes
 	sent := packet{kind: dataKind, value: state.lastTSN, message: message}
 	if state.window < immediateWindow {
@@ -96,8 +118,16 @@ func (own *association) transmitChunk(message []byte, byteCount int) {
 }
 
 func (own *association) drainQueue() {
-	for state := &own.sctp; len(state.queue) > 0 && own.transmitMessage(state.queue[0].data); {
-		state.queue = state.queue[1:]
+	state := &own.sctp
+	for burstBytes := 0; len(state.queue) > 0; state.queue = state.queue[1:] {
+		message := state.queue[0].data
+		if burstBytes += len(message) + chunkHeaderBytes; burstBytes > maxBurstBytes || !own.transmitMessage(message) {
+			break
+		}
+		state.uncountedBytes += len(message)
+	}
+	if len(state.queue) == 0 || state.uncountedBytes > bufferedAmountStep {
+		state.uncountedBytes = 0
 	}
 }
 
@@ -139,14 +169,17 @@ func (own *association) handleAcknowledgment(received *packet) {
 		state.inFlightBytes -= chunk.byteCount
 		switch distance := received.value - chunk.tsn; {
 		case distance >= 32 || received.extra>>distance&1 != 0:
-			acknowledgedBytes += chunk.byteCount
+			if acknowledgedBytes += chunk.byteCount; chunk.missCount == 0 {
+				state.roundTrip = own.stack.now.Sub(chunk.sendTime)
+			}
 		case chunk.missCount+1 >= lossMissCount:
 			hasNewLoss = hasNewLoss || chunk.tsn > state.recoveryTSN
 		default:
 			remaining = append(remaining, sentChunk{tsn: chunk.tsn, missCount: chunk.missCount + 1})
 		}
 	}
-	state.inFlight = remaining
+	endsBackoff := state.timeoutCount > 0
+	state.inFlight, state.timeoutCount = remaining, 0
 	switch {
 	case hasNewLoss:
 		state.threshold = max(state.window/2, minThreshold)
@@ -163,8 +196,8 @@ func (own *association) handleAcknowledgment(received *packet) {
 	}
 	if len(state.inFlight) == 0 {
 		own.timers[retransmissionTimer] = clock.Never
-	} else if acknowledgedBytes > 0 {
-		own.setTimer(retransmissionTimer, retransmissionTimeout)
+	} else if acknowledgedBytes > 0 || endsBackoff {
+		own.restartRetransmissionTimer()
 	}
 	own.drainQueue()
 }
@@ -173,5 +206,28 @@ func (own *association) handleRetransmissionTimeout() {
 	state := &own.sctp
 	state.threshold, state.window, state.partialAcknowledged = max(state.window/2, minThreshold), mtuBytes, 0
 	state.inFlight, state.inFlightBytes = state.inFlight[:0], 0
+	state.timeoutCount, state.abandonedTSN = state.timeoutCount+1, state.lastTSN
+	own.restartRetransmissionTimer()
 	own.drainQueue()
+	own.sendForward()
+}
+
+func (own *association) restartRetransmissionTimer() {
+	own.setTimer(retransmissionTimer, min(retransmissionTimeout<<min(own.sctp.timeoutCount, 3), maxRetransmissionTimeout))
+}
+
+// sendForward abandons the chunks of the last timeout, at most once per round trip. Its answer ends the backoff, so that grows only
+// while the path is down.
+func (own *association) sendForward() {
+	if state := &own.sctp; state.timeoutCount > 0 && own.stack.now >= state.nextForwardTime {
+		state.nextForwardTime = own.stack.now.Add(min(state.roundTrip, maxForwardInterval))
+		own.sendPacket(packet{kind: forwardKind, value: state.abandonedTSN}, acknowledgmentBytes)
+	}
+}
+
+func (own *association) handleForward(received *packet) {
+	if state := &own.sctp; received.value > state.highestTSN {
+		state.highestTSN, state.receivedMask = received.value, math.MaxUint32
+	}
+	own.sendAcknowledgment()
 }

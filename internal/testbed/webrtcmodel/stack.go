@@ -137,6 +137,7 @@ func (stack *Stack) SendMessage(id datachannel.AssociationID, message []byte) {
 // GetBacklogBytes implements datachannel.Driver.
 func (stack *Stack) GetBacklogBytes(id datachannel.AssociationID) (byteCount int) {
 	if target := stack.findAssociation(id); target != nil {
+		byteCount = target.sctp.uncountedBytes
 		for _, queued := range target.sctp.queue {
 			if queued.time < stack.now {
 				byteCount += len(queued.data)

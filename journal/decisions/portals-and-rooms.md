@@ -16,7 +16,8 @@ is a third-party cookie in a frame.
 
 The pop-up ends on the ordinary attendee's page, which posts only to the deployment's own origins. So neither the portal nor a site that opens that address gets the token. The mark of
 a pop-up is a prefix of the OAuth `state`, so the cookie's format is unchanged. A provider with `Cross-Origin-Opener-Policy: same-origin` cuts the opener; the pop-up is then simply the meeting's page.
-Only a mock provider was run.
+The tests use a mock provider. A model that had not written it followed the manual with `oidc-provider` 9, and read the calendar file with Python's `icalendar` and the QR code with `zbarimg`.
+It found that a frame without third-party cookies has no storage at all in Chromium, so a reload of the portal, which discards the frame's history too, loses the sign-in. No secret can outlive that, except through the portal.
 
 The test sets Chromium's real preference against third-party cookies, checks that a cookie fails, and has the frame feed another browser. Sharing needed no change.
 

@@ -87,6 +87,12 @@ const (
 	AcceptLoss
 	// ScheduleRebroadcast creates Meeting, which plays another's replay from StartTime on. NewRebroadcast encodes Text.
 	ScheduleRebroadcast
+	// DisableRewind stops all rewinding.
+	DisableRewind
+	// EnableRewind reverts DisableRewind.
+	EnableRewind
+	// CutRewind withholds a span from rewinding. FormatRewindCut encodes Text. It cannot be undone.
+	CutRewind
 	endActionKind
 )
 
@@ -95,6 +101,7 @@ var actionKindNames = [endActionKind]string{
 	"move_backstage", "set_banner", "disable_peering", "enable_peering", "revoke_subject", "name_speaker", "revoke_operator", "force_start",
 	"set_egress_cap", "schedule_meeting", "start_meeting", "record_end", "delete_meeting", "set_retention", "erase_person", "return_to_waiting",
 	"publish_replay", "withdraw_replay", "record_replay", "record_replay_failure", "remove_viewer", "accept_loss", "schedule_rebroadcast",
+	"disable_rewind", "enable_rewind", "cut_rewind",
 }
 
 func (kind ActionKind) String() string {
@@ -120,7 +127,7 @@ func (kind *ActionKind) UnmarshalText(text []byte) error {
 
 // IsOnAir reports whether kind exposes something that was private. It takes effect only once it is durable.
 func (kind ActionKind) IsOnAir() bool {
-	return kind == GoLive || kind == MoveOnStage || kind == UnmuteSpeaker || kind == EnablePeering || kind == StartMeeting || kind == PublishReplay
+	return kind == GoLive || kind == MoveOnStage || kind == UnmuteSpeaker || kind == EnablePeering || kind == StartMeeting || kind == PublishReplay || kind == EnableRewind
 }
 
 // IsScheduleCommand reports whether kind changes the Schedule.
@@ -143,7 +150,7 @@ func (kind ActionKind) getTextLimits() (minBytes, maxBytes int) {
 		return 0, MaxBannerBytes
 	case NameSpeaker, ForceStart, SetEgressCap, ScheduleMeeting, StartMeeting, DeleteMeeting, SetRetention:
 		return 0, MaxNameBytes
-	case DisablePeering, EnablePeering, RevokeSubject, RevokeOperator, ErasePerson, PublishReplay, RemoveViewer, AcceptLoss:
+	case DisablePeering, EnablePeering, RevokeSubject, RevokeOperator, ErasePerson, PublishReplay, RemoveViewer, AcceptLoss, CutRewind:
 		return 1, MaxNameBytes
 	default:
 		return 0, 0
@@ -224,6 +231,9 @@ func (action Action) Validate() error {
 		return fmt.Errorf("%v: text is %q, expected a number of days from 1 to %d", action.Kind, action.Text, MaxRetentionDays)
 	case action.Kind == ScheduleRebroadcast:
 		_, err := parseRebroadcast(action.Text)
+		return err
+	case action.Kind == CutRewind:
+		_, err := ParseRewindCut(action.Text)
 		return err
 	}
 	return nil

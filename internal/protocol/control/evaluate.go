@@ -66,7 +66,7 @@ func (log *Log) GetSnapshot(meeting string, startLive bool, isIncluded func(entr
 			}
 			snapshot.returnedGuests[entry.Text] = entry.IsReturn && (snapshot.returnedGuests[entry.Text] || !snapshot.revokedSubjects[entry.Text])
 			snapshot.revokedSubjects[entry.Text], snapshot.removalIDs[entry.Text] = true, entry.ID
-			snapshot.addOffAirPeriods(person{subject: entry.Text}, offAirPeriod{start: entry.Time})
+			snapshot.addOffAirPeriods(person{subject: entry.Text}, offAirPeriod{start: entry.Time, commands: OffAirSpan{Start: entry}})
 			snapshot.hasRevokedPseudonym = snapshot.hasRevokedPseudonym || isPseudonym(entry.Text)
 		}
 	}
@@ -97,6 +97,7 @@ func (log *Log) GetSnapshot(meeting string, startLive bool, isIncluded func(entr
 			snapshot.PinnedSpeaker = snapshot.GetPerson(pinned.subject).ID
 		}
 	}
+	log.evaluateRewind(snapshot, entries)
 	snapshot.view = encodeView(snapshot, false)
 	return snapshot
 }

@@ -9,6 +9,7 @@ import (
 type offAirPeriod struct {
 	start, end time.Time
 	isLifted   bool
+	commands   OffAirSpan
 }
 
 func (snapshot *Snapshot) addOffAirPeriods(target person, added ...offAirPeriod) {
@@ -31,13 +32,13 @@ func (log *Log) listOffAirPeriods(commands []*Entry) (periods []offAirPeriod) {
 			pending = slices.DeleteFunc(pending, func(earlier *Entry) bool {
 				isLifted := earlier.IsVersion1 || seen.hasEntry(earlier)
 				if isLifted {
-					periods = append(periods, offAirPeriod{start: earlier.Time, end: command.Time, isLifted: true})
+					periods = append(periods, offAirPeriod{start: earlier.Time, end: command.Time, isLifted: true, commands: OffAirSpan{earlier, command}})
 				}
 				return isLifted
 			})
 		}
 		for _, command := range pending {
-			periods = append(periods, offAirPeriod{start: command.Time})
+			periods = append(periods, offAirPeriod{start: command.Time, commands: OffAirSpan{Start: command}})
 		}
 	}
 	return periods

@@ -91,6 +91,8 @@ func (action Action) Overrides(other Action) bool {
 		return (other.Kind == PinSpeaker || other.Kind == UnpinSpeaker) && other.Subject != action.Subject
 	case DisablePeering, EnablePeering:
 		return (other.Kind == DisablePeering || other.Kind == EnablePeering) && other.Text == action.Text && other.Kind != action.Kind
+	case EnableRewind:
+		return other.Kind == DisableRewind
 	case ScheduleMeeting:
 		return other.Kind == action.Kind && other.Meeting == action.Meeting && other != action
 	case StartMeeting:

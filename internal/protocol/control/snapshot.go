@@ -80,6 +80,9 @@ type Snapshot struct {
 	Rebroadcast Rebroadcast
 	// GoLiveTime is the Time of the first GoLive, also if the meeting started live, or zero.
 	GoLiveTime time.Time
+	// IsRewindOff and RewindCuts result from the producers' commands on rewinding.
+	IsRewindOff bool
+	RewindCuts  []RewindCut
 
 	startsLive, hasRevokedPseudonym bool
 	raisedCap                       float64

@@ -21,8 +21,8 @@ const (
 	viewNameHeaderBytes = 3
 	// languagesID takes the position of a speaker ID, and View.Languages that of the name.
 	languagesID = 0
-	// recordingFlag encodes View.IsRecording in the byte of the phase.
-	recordingFlag byte = 0x80
+	// recordingFlag and rewindOffFlag encode View.IsRecording and View.IsRewindOff in the byte of the phase.
+	recordingFlag, rewindOffFlag byte = 0x80, 0x40
 )
 
 // View is the part of a Snapshot that attendees' pages show.
@@ -35,12 +35,17 @@ type View struct {
 	Languages []media.Language `json:"languages,omitempty"`
 	// IsRecording is true in a rebroadcast.
 	IsRecording bool `json:"is_recording,omitempty"`
+	// IsRewindOff is true while a producer has turned rewinding off.
+	IsRewindOff bool `json:"is_rewind_off,omitempty"`
 }
 
 func encodeView(snapshot *Snapshot, namesAllSpeakers bool) []byte {
 	buffer := binenc.AppendPrefixedBytes([]byte{byte(snapshot.Phase)}, []byte(snapshot.Banner))
 	if snapshot.IsRebroadcast() {
 		buffer[0] |= recordingFlag
+	}
+	if snapshot.IsRewindOff {
+		buffer[0] |= rewindOffFlag
 	}
 	var speakers []SpeakerState
 	var languages []byte
@@ -77,7 +82,10 @@ func TruncateText(text string, maxBytes int) string {
 func ParseView(encoded []byte) (View, error) {
 	reader := binenc.NewReader(encoded)
 	flags := reader.ReadUint8()
-	view := View{Phase: Phase(flags &^ recordingFlag), IsRecording: flags&recordingFlag != 0, Banner: string(reader.ReadPrefixedBytes()), SpeakerNames: map[media.SpeakerID]string{}}
+	view := View{
+		Phase: Phase(flags &^ (recordingFlag | rewindOffFlag)), IsRecording: flags&recordingFlag != 0, IsRewindOff: flags&rewindOffFlag != 0,
+		Banner: string(reader.ReadPrefixedBytes()), SpeakerNames: map[media.SpeakerID]string{},
+	}
 	for reader.GetRemainingBytes() > 0 {
 		id, data := media.SpeakerID(reader.ReadUint16()), reader.ReadPrefixedBytes()
 		if id != languagesID {

@@ -52,6 +52,10 @@ type PlayedFrame struct {
 	Payloads [][]byte
 	// Skip is the gap before the frame, or empty. As a part of the frame, it can neither delay it nor be reported without it.
 	Skip Skip
+	// RewindPosition is the frame's time in the programme, and RewindRate the speed at which it plays. Both are 0 for a live frame.
+	// CaptureTime is then shifted, so that the frame is still due after PlayoutDelay.
+	RewindPosition time.Duration
+	RewindRate     float64
 }
 
 // Skip reports that the chunks of Stream from FirstCounter up to, and excluding, EndCounter will not

@@ -18,6 +18,7 @@ type Settings struct {
 	Cells    Cells    `yaml:"cells"`
 	Mesh     Mesh     `yaml:"mesh"`
 	Egress   Egress   `yaml:"egress"`
+	Rewind   Rewind   `yaml:"rewind"`
 }
 
 // Playout configures when attendees play media.
@@ -48,6 +49,7 @@ func GetDefaults() Settings {
 		Cells:    Cells{MinGroupSize: 500, MaxGroupSize: 2500, MergeDelay: 30 * time.Second},
 		Mesh:     getDefaultMesh(),
 		Egress:   getDefaultEgress(),
+		Rewind:   Rewind{CacheBytes: maxRewindCacheBytes},
 	}
 }
 
@@ -62,6 +64,7 @@ func (settings *Settings) Validate() error {
 		checkRange("cells.max_group_size", settings.Cells.MaxGroupSize, 1, 10_000),
 		checkRange("cells.min_group_size", settings.Cells.MinGroupSize, 1, 10_000),
 		checkRange("cells.merge_delay", settings.Cells.MergeDelay, time.Second, time.Hour),
+		checkRange("rewind.cache_bytes", settings.Rewind.CacheBytes, 0, maxRewindCacheBytes),
 	}, settings.checkMesh()...) {
 		if err != nil {
 			return err

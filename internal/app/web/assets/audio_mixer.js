@@ -7,7 +7,7 @@
 /**
  * @typedef {object} AudioBlock Times are milliseconds on the page's clock.
  * @property {number} speakerID
- * @property {number} frameID The mixer posts it back once it has rendered the middle of the block. 0 for a concealed block.
+ * @property {number} frameID The mixer posts it back, in a list, after it has rendered the middle of the block. 0 for a concealed block.
  * @property {Float32Array[]} channels The left and right samples, at the context's sample rate.
  * @property {boolean} isSilent
  * @property {number} renderTime
@@ -40,6 +40,8 @@ const peakDecayFactor = 0.999;
 // The output's buffer is estimated from the rendered frames. These bounds keep a fast audio clock and a step of the wall clock from inflating it.
 const bufferedShare = 0.98;
 const maxBufferedMs = 500;
+// Each message wakes the worker. This many frames take a quarter of the time after which it counts one as lost.
+const confirmationBatchSize = 8;
 
 /**
  * Returns the frames to add to a block of frameCount that starts errorMs before its render time.
@@ -67,6 +69,8 @@ class AudioMixer extends scope.AudioWorkletProcessor {
   #workerPort;
   /** @type {Map<number, {middleFrame: number, dueWallTime: number}>} The blocks in the rings, by frameID. */
   #pendingBlocks = new Map();
+  /** @type {number[]} The frameIDs that have not been posted yet. */
+  #renderedIDs = [];
 
   constructor() {
     super();
@@ -120,8 +124,9 @@ class AudioMixer extends scope.AudioWorkletProcessor {
     this.#pendingBlocks.forEach(({ middleFrame }, frameID) => {
       if (middleFrame >= this.#nextFrame) return;
       this.#pendingBlocks.delete(frameID);
-      if (isRendered) this.#workerPort?.postMessage(frameID);
+      if (isRendered) this.#renderedIDs.push(frameID);
     });
+    if (this.#renderedIDs.length >= (this.#pendingBlocks.size > 0 ? confirmationBatchSize : 1)) this.#workerPort?.postMessage(this.#renderedIDs.splice(0));
   }
 
   /** @param {AudioBlock} block */

@@ -23,7 +23,7 @@ export class MixerInput {
   connectMixer(port) {
     this.#mixerPort?.close();
     this.#mixerPort = port;
-    port.onmessage = ({ data: frameID }) => this.#pollCounts.delete(frameID);
+    port.onmessage = (/** @type {MessageEvent<number[]>} */ { data }) => data.forEach((frameID) => this.#pollCounts.delete(frameID));
   }
 
   /** Notes a received frame, and returns its ID, which is positive. */

@@ -13,8 +13,8 @@ import (
 const (
 	// keepAliveInterval is the least time between the empty frames that stand for skipped repetitions.
 	keepAliveInterval = 500 * time.Millisecond
-	// AudioLead outlasts a garbage collection or a preemption of the worker.
-	AudioLead = 120 * time.Millisecond
+	// AudioLead exceeds the lead that audio_batch.js keeps by three frames, which the page then decodes with a fourth.
+	AudioLead = 180 * time.Millisecond
 	// interpreterChannel marks the audio under which a page lowers the speakers'.
 	interpreterChannel media.ChannelSet = 1
 )

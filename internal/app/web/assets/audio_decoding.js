@@ -80,9 +80,13 @@ export class SpeakerAudio {
     return this.#errorCount >= maxErrorCount && getPageTime() - this.#errorTime < failureTimeoutMs;
   }
 
+  get isDecoding() {
+    return this.#pendingPackets.length > 0;
+  }
+
   /** Replaces a decoder that hangs. Call it at regular intervals. */
   checkProgress() {
-    if (this.#pendingPackets.length > 0 && ++this.#idleCheckCount >= maxIdleCheckCount) this.#handleError();
+    if (this.isDecoding && ++this.#idleCheckCount >= maxIdleCheckCount) this.#handleError();
   }
 
   /** Discards the decoder. The next packet gets a new one. */

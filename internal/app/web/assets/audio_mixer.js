@@ -76,7 +76,7 @@ class AudioMixer extends scope.AudioWorkletProcessor {
     super();
     this.port.onmessage = (/** @type {MessageEvent<MessagePort>} */ { data: workerPort }) => {
       this.#workerPort = workerPort;
-      workerPort.onmessage = ({ data }) => this.#addBlock(data);
+      workerPort.onmessage = (/** @type {MessageEvent<AudioBlock[]>} */ { data }) => data.forEach((block) => this.#addBlock(block));
     };
   }
 

@@ -1,5 +1,6 @@
 // A worker's part of playback in the page. It decodes the audio of the page's core or of the agent, passes the video on, and reports what was not played.
 
+import { AudioBatch } from "./audio_batch.js";
 import { audioConfig, checkAudioDecoder, SpeakerAudio } from "./audio_decoding.js";
 import { InterpretationMix } from "./interpretation_mix.js";
 import { MixerInput } from "./mixer_input.js";
@@ -15,7 +16,7 @@ const videoTimeoutMs = 4000;
 export const frameKinds = /** @type {const} */ (["audio", "main", "thumbnail", "middle", "screen_thumbnail"]);
 
 /**
- * @typedef {object} Frame A complete and verified frame. Audio comes up to 120 ms before it is due.
+ * @typedef {object} Frame A complete and verified frame. Audio comes up to 180 ms before it is due.
  * @property {(typeof frameKinds)[number]} kind
  * @property {number} speakerId
  * @property {number} channels Where to show video, as one bit. Bit 0 is the main video, bits 1 and 2 the active speaker at thumbnail and middle
@@ -62,6 +63,7 @@ export class FramePlayback {
   #clock = new PlaybackClock();
   #mixerInput = new MixerInput();
   #mix = new InterpretationMix();
+  #batch = new AudioBatch((frame) => this.#decodeAudio(frame));
   #video;
   /** @type {Map<number, SpeakerAudio>} By speaker ID, which is negated for an interpreter. */
   #speakers = new Map();
@@ -85,6 +87,7 @@ export class FramePlayback {
     let decoderCheck;
     setInterval(() => {
       for (const speaker of this.#speakers.values()) speaker.checkProgress();
+      this.#mixerInput.sendBlocks(); // A decoder may have failed within a batch.
       // A speaker's invalid packets must not move the whole audience to the servers.
       if (this.#isAudioFailing()) decoderCheck ??= checkAudioDecoder().then(() => (decoderCheck = undefined), reportFailure);
       if (this.#isAwaitingGesture) this.#mixerInput.clearFrames();
@@ -103,6 +106,11 @@ export class FramePlayback {
     if (frame.data.length === 0) return;
     // The playout hands over no audio this late, so the worker lacks processor time.
     this.#isAudioLate ||= this.#lastFrameTime > this.#clock.getRenderTime(frame.captureTime);
+    this.#batch.addFrame(frame);
+  }
+
+  /** @param {Frame} frame */
+  #decodeAudio(frame) {
     const key = frame.channels ? -frame.speakerId : frame.speakerId;
     const speaker = this.#speakers.get(key) ?? new SpeakerAudio(key, this.#clock, (block) => this.#mixBlock(block));
     this.#speakers.set(key, speaker);
@@ -113,7 +121,8 @@ export class FramePlayback {
   #mixBlock(block) {
     if (block.speakerID < 0) this.#mix.noteInterpreter(block);
     else this.#mix.attenuateSpeaker(block);
-    this.#mixerInput.sendBlock(block);
+    this.#mixerInput.queueBlock(block);
+    if (!this.#speakers.get(block.speakerID)?.isDecoding) this.#mixerInput.sendBlocks();
   }
 
   #isAudioFailing() {

@@ -10,6 +10,8 @@ export class MixerInput {
   /** @type {MessagePort | undefined} */
   #mixerPort;
   #lastFrameID = 0;
+  /** @type {import("./audio_mixer.js").AudioBlock[]} */
+  #blocks = [];
   /** @type {Map<number, number>} The poll count of each unconfirmed frame, by ID. */
   #pollCounts = new Map();
   /** @type {boolean[]} Whether each recent call of takeLostCount had a loss. */
@@ -33,8 +35,14 @@ export class MixerInput {
   }
 
   /** @param {import("./audio_mixer.js").AudioBlock} block */
-  sendBlock(block) {
-    this.#mixerPort?.postMessage(block, block.channels.map((samples) => samples.buffer));
+  queueBlock(block) {
+    this.#blocks.push(block);
+  }
+
+  /** Sends the queued blocks in one message. */
+  sendBlocks() {
+    const blocks = this.#blocks.splice(0);
+    if (blocks.length > 0) this.#mixerPort?.postMessage(blocks);
   }
 
   /** Exempts the unconfirmed frames from the count. */

@@ -20,7 +20,7 @@ async function createMixer() {
     advanceWallClock: (durationMs) => (wallTime += durationMs),
     addBlock(speakerID, value, sendTime, renderTime, ageMs = 0) {
       const channels = [0, 1].map(() => new Float32Array(blockFrameCount).fill(value));
-      workerPort.onmessage({ data: { speakerID, frameID: ++frameCount, channels, isSilent: false, sendTime, renderTime, wallTime: Date.now() - ageMs } });
+      workerPort.onmessage({ data: [{ speakerID, frameID: ++frameCount, channels, isSilent: false, sendTime, renderTime, wallTime: Date.now() - ageMs }] });
     },
     render(durationMs, isBurst = false) {
       return Array.from({ length: (durationMs * 48) / 64 }, () => {

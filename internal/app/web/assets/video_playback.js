@@ -12,6 +12,9 @@ export class VideoPlayback {
   #port;
   #reportFailure;
   #unansweredPollCount = 0;
+  #isPageHidden = false;
+  /** @type {import("./frame_playback.js").Frame[]} A hidden page sends its frames with the next poll, since each message wakes the worker. */
+  #frames = [];
 
   /**
    * @param {MessagePort} port
@@ -21,8 +24,8 @@ export class VideoPlayback {
   constructor(port, reportFailure, handleSpeakerChange) {
     this.#port = port;
     this.#reportFailure = reportFailure;
-    port.onmessage = ({ data: { isAnswer, tiles } }) => {
-      this.tiles = tiles;
+    port.onmessage = ({ data: { isAnswer, isPageHidden, tiles } }) => {
+      [this.tiles, this.#isPageHidden] = [tiles, isPageHidden];
       if (isAnswer) this.#unansweredPollCount--;
       else handleSpeakerChange();
     };
@@ -35,7 +38,13 @@ export class VideoPlayback {
 
   /** @param {import("./frame_playback.js").Frame} frame */
   addFrame(frame) {
-    this.#port.postMessage({ frame, clockSample: sampleClock() }, [frame.data.buffer]);
+    this.#frames.push(frame);
+    if (!this.#isPageHidden) this.#sendCommand();
+  }
+
+  /** @param {import("./video_worker.js").VideoCommand["poll"]} [poll] */
+  #sendCommand(poll) {
+    this.#port.postMessage({ frames: this.#frames.splice(0), poll, clockSample: sampleClock() });
   }
 
   /**
@@ -43,7 +52,7 @@ export class VideoPlayback {
    * @param {import("./video_worker.js").VideoCommand["poll"]} poll
    */
   pollTiles(poll) {
-    this.#port.postMessage({ poll, clockSample: sampleClock() });
+    this.#sendCommand(poll);
     if (++this.#unansweredPollCount === failedPollCount) this.#reportFailure(new Error("this browser's video output does not answer"));
   }
 }

@@ -22,17 +22,25 @@ export function showCaptions(isUnattended = false) {
       const chosen = getChosenLanguage("caption") || (isUnattended && (languages.find((tag) => tag.split("-")[0] === pageLanguage) ?? languages[0]));
       select.replaceChildren(new Option(translate("captions_off"), ""), ...languages.map((tag) => new Option("", tag, false, tag === chosen)));
       select.hidden = false;
+      renderCaptions();
     }
     const automaticLanguages = /** @type {string[]} */ (liveText.getValue("automatic_languages") ?? []);
     languages.forEach((tag, index) => setContent(select.options[index + 1], { text: translate("captions_in", { language: getCaptionLabel(tag, automaticLanguages.includes(tag)) }) }));
   });
-  select.addEventListener("change", () => setChosenLanguage("caption", select.value));
-  setInterval(() => {
+  select.addEventListener("change", () => {
+    setChosenLanguage("caption", select.value);
+    renderCaptions();
+  });
+  let timer = 0;
+  /** Repeats itself while a language is chosen. */
+  function renderCaptions() {
+    clearTimeout(timer);
+    if (select.value) timer = setTimeout(renderCaptions, renderIntervalMs);
     const captions = liveText.listDueCaptions(select.value).slice(-shownCaptionCount).map(({ key, text, speaker = 0 }, index, shown) => {
       const name = speaker === shown[index - 1]?.speaker ? undefined : captionSpeakerNames.get(speaker);
       return { key, text: name ? `${name}: ${text}` : text };
     });
     const createLine = () => Object.assign(createElement("p", "", createElement("span", "")), { dir: "auto", lang: select.value });
     syncChildren(container, captions, ({ key }) => key, createLine, (line, { text }) => setContent(line.children[0], { text }));
-  }, renderIntervalMs);
+  }
 }

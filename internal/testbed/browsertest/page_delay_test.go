@@ -51,7 +51,7 @@ func forwardWithUplinkDelay(client net.Conn, address string, delay time.Duration
 func TestPageRendersAudioAsEarlyAsItsCoreReleasesIt(t *testing.T) {
 	t.Parallel()
 	const roundTrip = 240 * time.Millisecond
-	// The core's lead is 120 ms and the render margin 32 ms. A busy machine only shortens their sum.
+	// The lead of a batch's first block is 120 ms, and the render margin 32 ms. A busy machine only shortens their sum.
 	const maxLeadMs, blockCount = 160, 50
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	testutil.CheckNoError(t, err)
@@ -69,7 +69,7 @@ func TestPageRendersAudioAsEarlyAsItsCoreReleasesIt(t *testing.T) {
 	startClipSpeaker(t, cluster)
 	const recordLeads = `window.leads = [];
 		window.AudioWorkletNode = class extends AudioWorkletNode {
-			port = {postMessage: (blockPort) => (blockPort.onmessage = ({data}) => leads.push(data.renderTime - data.sendTime))};
+			port = {postMessage: (blockPort) => (blockPort.onmessage = ({data}) => leads.push(data[0].renderTime - data[0].sendTime))};
 		}`
 	viewer := startBrowser(t).openPage(issueLink(t, cluster, viewerClaims), recordLeads, "delete window.RTCPeerConnection")
 	viewer.click("#join")

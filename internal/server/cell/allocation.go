@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/media/stripe"
 	"example.com/meshrelay/internal/server/allocator"
 	"example.com/meshrelay/internal/server/egress"
@@ -19,6 +20,14 @@ const (
 	// audioJoinBytes is the egress of a page from its handshake until it has audio.
 	audioJoinBytes = 6_000
 )
+
+// isIdle reports whether nothing is published.
+func (shared *cellState) isIdle() bool { return shared.ledger.GetPublishedRate(stripe.FullLevel) == 0 }
+
+// isBeforeGoLive is false in the short times without media that follow a pause or a restart of a live meeting.
+func (shared *cellState) isBeforeGoLive() bool {
+	return shared.isIdle() && shared.control != nil && shared.control.Phase == control.Waiting
+}
 
 // rateMeter is the mean rate, in bytes per second, of a total that is read once in each tick.
 type rateMeter struct {

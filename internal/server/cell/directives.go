@@ -39,6 +39,8 @@ type directiveQueue struct {
 	isListed, hasUnsent bool
 	// isSecondBaseWithdrawn is true if the member has been told to drop stripe.SecondBase, which needs no handover.
 	isSecondBaseWithdrawn bool
+	// signals holds those of other members that wait for the next tick.
+	signals []wire.Signal
 }
 
 // directiveSender delivers the tracker's directives to all members.
@@ -47,6 +49,41 @@ type directiveSender struct {
 	gate *egressGate
 	// unacknowledged holds the clients with directives in flight, and unsent those with new ones.
 	unacknowledged, unsent []*client
+	// signalRecipients holds the clients with directiveQueue.signals.
+	signalRecipients []*client
+}
+
+// sendSignal passes signal on. Its packet's headers would cost more than itself, so while only the floor pays for the links of
+// a waiting audience, it waits for the recipient's other signals and directives until the next tick.
+func (outbox *directiveSender) sendSignal(recipient *client, signal wire.Signal) {
+	if !outbox.isBeforeGoLive() || outbox.allowance.rate >= wire.ScarceAllowanceRate {
+		outbox.sendHeldSignals(recipient)
+		peerlink.Send(outbox.sender, &recipient.link, signal)
+		return
+	}
+	if len(recipient.signals) == 0 {
+		outbox.signalRecipients = append(outbox.signalRecipients, recipient)
+	}
+	recipient.signals = append(recipient.signals, signal)
+}
+
+func (outbox *directiveSender) sendHeldSignals(recipient *client) {
+	for _, signal := range recipient.signals {
+		peerlink.Send(outbox.sender, &recipient.link, signal)
+	}
+	recipient.signals = nil
+}
+
+// flushSignals runs in each tick.
+func (outbox *directiveSender) flushSignals() {
+	for _, recipient := range outbox.signalRecipients {
+		if recipient.member != nil {
+			outbox.sendDirectives(recipient)
+			outbox.sendHeldSignals(recipient)
+		}
+	}
+	clear(outbox.signalRecipients)
+	outbox.signalRecipients = outbox.signalRecipients[:0]
 }
 
 func (outbox *directiveSender) SendDirective(member *tracker.Member, directive wire.Directive) {

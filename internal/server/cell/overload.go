@@ -36,7 +36,7 @@ func (planner *loadPlanner) isAudioWithinFloor() bool {
 // The whole meeting has no floor, so only what raises the delivery is then worth sending.
 func (planner *loadPlanner) isInJoinBurst() bool {
 	waitingCount := planner.tracker.GetWaitingCount()
-	return waitingCount > max(planner.tracker.GetMemberCount()/2, maxCensusWithWaiting) && planner.ledger.GetPublishedRate(stripe.FullLevel) > 0 &&
+	return waitingCount > max(planner.tracker.GetMemberCount()/2, maxCensusWithWaiting) && !planner.isIdle() &&
 		planner.config.Settings.Egress.Cap*planner.deliveredRate < planner.budget.GetSpendingRate()
 }
 
@@ -44,6 +44,9 @@ func (planner *loadPlanner) isInJoinBurst() bool {
 func (planner *loadPlanner) superviseLoad() {
 	state := &planner.overload
 	joinBytes := min(planner.budget.GetSpareBytes(planner.now, egress.AdmissionPriority), planner.budget.GetRate()*joinBurstSeconds, planner.budget.GetProcessorJoinBytes())
+	if planner.isBeforeGoLive() {
+		joinBytes -= float64(planner.budget.GetQueuedCount() * planner.getHandshakeBytes()) // Sessions precede links; see egress.Pool.ReserveHandshake.
+	}
 	if planner.gate.isShort() || planner.budget.IsAwaitingReturns() {
 		joinBytes = 0
 	}

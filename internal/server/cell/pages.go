@@ -4,7 +4,6 @@ import (
 	"net/netip"
 	"time"
 
-	"example.com/meshrelay/internal/link/peerlink"
 	"example.com/meshrelay/internal/protocol/wire"
 	"example.com/meshrelay/internal/server/tracker"
 )
@@ -30,7 +29,7 @@ func (members *memberRegistry) relaySignal(sender *client, signal wire.Signal) {
 	}
 	sender.observed.restrictSignal(&signal, &members.clients.stunSources)
 	signal.Peer = wire.GetPeerID(sender.link.Session.GetRemoteKey())
-	peerlink.Send(members.sender, &recipient.Owner.(*client).link, signal)
+	members.directives.sendSignal(recipient.Owner.(*client), signal)
 }
 
 // describePage corrects the profile of a page, and returns whether its UDP works. Its neighbors will send to the address

@@ -109,6 +109,9 @@ func (pool *Pool) ReserveHandshake(now clock.Instant, ticket *HandshakeTicket, b
 		failoverBytes = pool.reserves.getSpareBytes(&pool.room, SeedPriority) // Members of the failed server may have no audio without a session.
 	}
 	roomBytes := max(min(failoverFloorShare*floorBytes, failoverBytes), (spareBytes-pool.backlogBytes)*spareShare)
+	if pool.isBeforeGoLive {
+		roomBytes = max(roomBytes, spareBytes*returningSpareShare) // Each session raises the floor, and the groups split before most links exist.
+	}
 	roomBytes = min(roomBytes, float64(pool.getMaxHandshakeCount()*byteCount))
 	// Only a session debits a handshake, so the answers of a server that accepts none would exceed the cap.
 	if pool.isYielding || isBurst && pool.cells[0].IsCutOff {

@@ -106,6 +106,8 @@ func (pool *Pool) DistributeIncome(now clock.Instant, buffer []byte) []byte {
 	room := pool.history.computeHeadroom()
 	if room.hasCredit {
 		own.Weight += pool.getQueueWeight()
+	} else if own.IsBeforeGoLive && own.HasGroup {
+		own.Weight += JoinWeight * float64(len(pool.handshakes.tickets))
 	}
 	buffer = stamp{pool.config.ProcessID, now}.appendTo(buffer)
 	buffer = binary.AppendUvarint(buffer, pool.mintedCredit)

@@ -163,7 +163,7 @@ func (admission *admission) admitWaitingMembers(applyChanges func()) {
 	failedCount, index := 0, 0
 	for ; index < len(admission.queue) && admission.growth.joinBytes > 0 && failedCount < maxFailedAdmissionCount; index++ {
 		member := admission.queue[index]
-		if !member.isWaiting || admission.topology.now.Sub(member.lastReport) >= reportTimeout || admission.topology.now.Sub(member.joinTime) < member.profile.AdmissionDelay {
+		if !member.isWaiting || admission.topology.now.Sub(member.lastReport) >= reportTimeout || member.isAwaitingMove(admission.topology.now) {
 			continue
 		}
 		if !admission.admitMember(member) {

@@ -23,6 +23,25 @@ func TestNewcomerThatIsAboutToMoveIsAdmittedOnlyAfterItsDelay(t *testing.T) {
 	}
 }
 
+func TestLeavingMemberGetsNoNewLinkUntilItStays(t *testing.T) {
+	meeting := newCell(t, 1, 10e6)
+	meeting.tracker.SetJoinBytes(0)
+	meeting.addPeer(wire.Cone, "", 50e6)
+	leaving := meeting.peers[0]
+	leaving.member.SetLeaving(true)
+	meeting.tracker.SetJoinBytes(math.Inf(1))
+	if meeting.runTicks(20); !leaving.member.IsWaiting() || meeting.tracker.CountUnlinkedMembers() != 0 {
+		t.Fatalf("IsWaiting is %t and CountUnlinkedMembers is %d, expected true and 0", leaving.member.IsWaiting(), meeting.tracker.CountUnlinkedMembers())
+	}
+	leaving.member.SetLeaving(false)
+	if count := meeting.tracker.CountUnlinkedMembers(); count != 1 {
+		t.Fatalf("CountUnlinkedMembers is %d, expected 1", count)
+	}
+	if meeting.runTicks(1); leaving.member.IsWaiting() {
+		t.Fatal("IsWaiting is true, expected false")
+	}
+}
+
 func TestFirstCohortGetsAllVideoFromFewSeedsWhileConnectionsWait(t *testing.T) {
 	const floorRate, cohortCount = 1.8e6, 200
 	meeting := newCell(t, 1, floorRate)

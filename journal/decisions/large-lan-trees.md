@@ -106,4 +106,17 @@ Nothing bounds the sum of a site's rescues before its link loses messages, and t
 ## The egress of the main job
 
 Its rise by a quarter of a point is not due to further copies. In `all-browsers` (Oceania, 600, seed 301), copies into a site are 1.09 on 1b181d26 and on later code.
-The office's own egress went from 0.2% to 1.0%, because the server now supplies each entry for 30 or more. That rule was worth the most in `office-wifi`, and stays.
+The office's own egress went from 0.2% to 1.0%, because the server now supplies each entry for 30 or more. That rule was worth the most in `office-wifi`.
+
+It also had a second cost: one departure makes a wired office of 200 five hops deep, and it then took a second copy for good. Both rules now apply only to a LAN that needs them.
+The table has the egress and the main video in %, on seeds 1 and 2, with speakers 110 to 125 ms away. **Wired** is the main job's office of 200 with twice its churn. **Wi-Fi** is `office-wifi` with 300 members at 1.2 Mbit/s.
+
+| The server supplies a LAN | Wired: egress | Its main video | Wi-Fi: egress | Its main video |
+| --- | --- | --- | --- | --- |
+| Of 30 or more | 1.49, 0.97 | 100, 100 | 3.87, 2.99 | 99.64, 99.55 |
+| That is over four hops deep, or has two entries | 1.36 | 100 | | |
+| That fills half a tree of four hops | 0.21, 0.19 | 99.99, 99.99 | 3.17, 2.31 | **97.72**, 99.30 |
+| That no such tree holds, or whose members stall often (chosen) | 0.21 | 99.99 | 3.29, 2.75 | 99.71, 99.59 |
+
+The depth alone is no evidence, and neither is the size. The cell sees stalls without a new message, since a member whose supply stops asks it for all further manifests.
+Counting every request for manifests brought the wired office to three quarters of the threshold, through lost packets; the open-ended ones leave it at zero. A member's own stalls do not depend on the tree, so the verdict does not oscillate.

@@ -108,6 +108,7 @@ func TestCopyStaysWhileItKeepsAnUncongestedLANShallow(t *testing.T) {
 				deepest = added
 			}
 		}
+		second.site.stalls.debtEnd = lan.topology.now.Add(maxStallDebt)
 		if isCongested {
 			second.site.congestionEnd = lan.topology.now.Add(congestionMemory)
 		}

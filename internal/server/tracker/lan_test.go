@@ -27,19 +27,32 @@ func newOffice(t *testing.T, seed uint64, memberCount int) *cell {
 	return meeting
 }
 
-func TestServerSuppliesTheEntryOfALargeLAN(t *testing.T) {
-	const homeCount = 20
-	meeting := newCell(t, 1, 50e6)
-	for range homeCount {
-		meeting.addPeer(wire.Open, "", 50e6)
-	}
-	meeting.runTicks(50)
-	meeting.addOffice(60)
-	meeting.checkPaths(0)
-	for index := range meeting.tracker.GetLayout().GetLevelStripes(stripe.FullLevel).IterateIndices() {
-		for _, member := range meeting.peers[homeCount:] {
-			if supplier := meeting.peerByID[member.suppliers[index]]; supplier != nil && supplier.profile.Site == "" {
-				t.Errorf("stripe %d enters the office from the home %x, expected the server", index, supplier.id)
+func TestServerSuppliesTheEntryOfALANOnlyIfItsMembersStallOften(t *testing.T) {
+	const homeCount, memberCount, tickCount = 20, 60, 150
+	for name, testCase := range map[string]struct {
+		// Every stallInterval ticks, requesterCount members ask for audio.
+		stallInterval, requesterCount int
+		isOnServer                    bool
+	}{"frequent stalls": {3, 1, true}, "rare stalls": {20, 1, false}, "rare outages of the whole site": {50, memberCount, false}} {
+		meeting := newCell(t, 1, 50e6)
+		for range homeCount {
+			meeting.addPeer(wire.Open, "", 50e6)
+		}
+		meeting.runTicks(50)
+		meeting.addOffice(memberCount)
+		for tick := 0; tick < tickCount; tick += testCase.stallInterval {
+			for index := range testCase.requesterCount {
+				meeting.peers[homeCount+(tick+index)%memberCount].member.NoteAudioRequest(meeting.now)
+			}
+			meeting.runTicks(testCase.stallInterval)
+		}
+		meeting.checkPaths(0)
+		for index := range meeting.tracker.GetLayout().GetLevelStripes(stripe.FullLevel).IterateIndices() {
+			for _, member := range meeting.peers[homeCount:] {
+				supplier := meeting.peerByID[member.suppliers[index]]
+				if isEntry := supplier == nil || supplier.profile.Site == ""; isEntry && (supplier == nil) != testCase.isOnServer {
+					t.Errorf("%s: stripe %d enters the office from %x, expected isOnServer %t", name, index, member.suppliers[index], testCase.isOnServer)
+				}
 			}
 		}
 	}
@@ -55,7 +68,7 @@ func (cell *cell) countServerCopies(index int) (count int) {
 }
 
 func TestLANTakesCopiesForItsDepthOnlyAfterProbesOfItsLink(t *testing.T) {
-	const memberCount, tickCount = 600, 300
+	const memberCount, tickCount = 900, 300
 	for name, testCase := range map[string]struct {
 		probeResult                wire.PeerID
 		maxMeanDepth               float64

@@ -42,7 +42,7 @@ func (placement *placement) getDepthLimit(own *node) int {
 	if !own.isEntry() {
 		copyCount++
 	}
-	if copyCount > site.copies.provenCount || placement.capacity.isServerBusy() {
+	if copyCount > site.copies.provenCount || placement.capacity.isServerBusy() || !placement.needsShallowTree(site) {
 		return maxLocalDepth
 	}
 	return targetLocalDepth
@@ -60,7 +60,7 @@ func (placement *placement) followAudioEntry(own *node) bool {
 func (placement *placement) shortenLAN(base *node) bool {
 	member := base.member
 	if base.weight < minCopyWeight || base.getLocalDepth()+base.getLocalHeight() <= targetLocalDepth || len(member.site.officeRelays) > 0 ||
-		member == member.site.standby || !member.isAvailable(placement.topology.now) || placement.capacity.isServerBusy() {
+		member == member.site.standby || !member.isAvailable(placement.topology.now) || placement.capacity.isServerBusy() || !placement.needsShallowTree(member.site) {
 		return false
 	}
 	if placement.getDepthLimit(base) > targetLocalDepth {

@@ -71,7 +71,7 @@ func (attendee *Attendee) handleUninformedServers(link *serverLink, message wire
 	}
 }
 
-// AcceptsManifest accepts all of the primary's. Once the servers are silent, the neighbors' media must show where to move.
+// AcceptsManifest accepts all of a primary that has sent a Status. Once the servers are silent, the neighbors' media must show where to move.
 func (handler eventHandler) AcceptsManifest(signer uint8, start clock.Instant) bool {
 	connection := &handler.connection
 	link := connection.primary
@@ -79,11 +79,9 @@ func (handler eventHandler) AcceptsManifest(signer uint8, start clock.Instant) b
 		link = connection.backup
 	}
 	switch {
-	case link.isEstablished() && link.cell.Server == signer:
-		return true
 	case connection.servingRegion.excludesManifest(signer, start):
 		return false
-	case !connection.signers.rejectsManifest(signer, start) || !link.isEstablished():
+	case !link.isEstablished() || link.cell.Server == signer || !connection.signers.rejectsManifest(signer, start):
 		return true
 	}
 	return connection.suspectSince != 0 && handler.now.Sub(max(connection.lastContact, link.supplier.Link.LastReceive)) >= failoverDelay

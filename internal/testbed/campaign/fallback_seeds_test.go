@@ -81,6 +81,5 @@ func TestExportHasTheFramesBeforeAnEndWhoseRegionLosesPower(t *testing.T) {
 // An attendee's last Status is 10 s old, and its only session is its backup in the fallback region, which gets the end 0.3 s late.
 func TestAttendeeWithOnlyABackupPlaysNothingAfterAnEndInItsHomeRegion(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.ExpectFailure(t, "n-outage12", `problems\n  off_air_played: count is [1-9]; at 40\.\d+ s [^\n]*after end_meeting[^\n]*\nexpected none$`)
-	checkFaultsPass(bug, 20000195, 1, 2, 7, 8, 9, 10, 11, 12, 17, 30, 31)
+	checkFaultsPass(t, 20000195, 1, 2, 7, 8, 9, 10, 11, 12, 17, 30, 31)
 }

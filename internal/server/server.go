@@ -60,6 +60,8 @@ type Config struct {
 	Handover  *control.Handover
 	// Restore is that of the data directory.
 	Restore control.RestoreRecord
+	// HasNewDirectory is store.Config.HasNewDirectory.
+	HasNewDirectory bool
 	// CoreCount is assignment.Config.CoreCount.
 	CoreCount int
 	// FindGuestSigner is that of ingest.Config.
@@ -99,6 +101,7 @@ func New(now clock.Instant, config Config, ingestEnv node.Environment, cellEnvs 
 		Deployment: config.Deployment, ID: config.ID, Secrets: config.Secrets, Settings: config.Settings,
 		Meeting: config.Meeting, StartLive: config.StartLive, StartPolicy: config.StartPolicy, Selection: config.Selection, Handover: config.Handover, Restore: config.Restore,
 		Cells: (*cellPublisher)(server), CoreCount: config.CoreCount, Pool: own.pool, Guests: guests, FindGuestSigner: config.FindGuestSigner,
+		HasNewDirectory: config.HasNewDirectory,
 		PublishAvailability: func(availability ingest.Availability) {
 			for _, group := range server.groups {
 				group.publishHealth(healthByAvailability[availability])

@@ -31,29 +31,29 @@ func readClaim(loaded *config.LoadedServer, client *http.Client) *archive.Claim 
 }
 
 // claimDataDirectory refuses the data directory of another deployment, before anything in it is used or
-// changed. It returns the directory's identity.
-func claimDataDirectory(ctx context.Context, mode serverMode, logger *slog.Logger) (segment.Identity, error) {
+// changed. It returns the directory's identity, and whether no server has used the directory.
+func claimDataDirectory(ctx context.Context, mode serverMode, logger *slog.Logger) (identity segment.Identity, isNew bool, err error) {
 	loaded, client := mode.configured, mode.credentials.peerTrust.NewClient()
 	defer client.CloseIdleConnections()
 	claim := readClaim(loaded, client)
-	err := claim.Check(ctx)
+	err = claim.Check(ctx)
 	if errors.Is(err, archive.ErrClaimUndecided) {
 		logger.Warn("the data directory has other keys or none; waiting for most of the region's servers to confirm its origin",
 			"data_directory", loaded.DataDirectory, "hint", adoptionHint)
 		err = waitForClaim(ctx, mode, claim, logger)
 	}
 	if errors.Is(err, archive.ErrForeignDirectory) {
-		return segment.Identity{}, fmt.Errorf("%s: %w; %s", loaded.DataDirectory, err, adoptionHint)
+		return segment.Identity{}, false, fmt.Errorf("%s: %w; %s", loaded.DataDirectory, err, adoptionHint)
 	}
 	if err != nil || !claim.IsNew && reflect.DeepEqual(claim.Stored, claim.Next) {
-		return claim.Next, err
+		return claim.Next, false, err
 	}
 	err = writeIdentity(mode.directoryLock, loaded.DataDirectory, claim.Next)
 	if err != nil && !claim.IsNew { // A full disk must not keep the server down. The next start decides again.
 		logger.Error("the data directory's identity was not updated", "error", err)
-		return claim.Next, nil
+		return claim.Next, false, nil
 	}
-	return claim.Next, err
+	return claim.Next, claim.IsNew, err
 }
 
 // waitForClaim repeats the check. Meanwhile it publishes the stored identity, since the other servers wait too.

@@ -46,6 +46,8 @@ type serverMode struct {
 	processState  *console.ProcessState
 	// identity is that of the meeting's data directory.
 	identity segment.Identity
+	// hasNewDirectory is true for the first Server on that directory.
+	hasNewDirectory bool
 	// rehearsal is nil for the meeting. meetingControl and meetingRecording are the meeting's state before the rehearsal.
 	rehearsal        *console.Rehearsal
 	meetingControl   *control.Snapshot
@@ -154,7 +156,7 @@ func runServerModes(ctx context.Context, mode serverMode, options ServerOptions,
 	if mode.credentials, err = loadCredentials(loaded, logger.With("server", loaded.Name)); err != nil {
 		return err
 	}
-	if mode.identity, err = claimDataDirectory(ctx, mode, logger.With("server", loaded.Name)); err != nil && ctx.Err() == nil {
+	if mode.identity, mode.hasNewDirectory, err = claimDataDirectory(ctx, mode, logger.With("server", loaded.Name)); err != nil && ctx.Err() == nil {
 		return err
 	}
 	storeConfigPath(mode, logger.With("server", loaded.Name))

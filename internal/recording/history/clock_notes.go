@@ -36,6 +36,8 @@ const (
 	entryItem
 	bootItem
 	epochLinkItem
+	// newDirectoryItem is empty. No earlier start has used the data directory.
+	newDirectoryItem
 )
 
 // ClockID names a monotonic clock: a speaker's timestamps in one epoch or, with Speaker 0, a server's clock in one start.
@@ -88,9 +90,10 @@ type clockRecorder struct {
 	// notedBounds has the error bound in the last note of each clock.
 	notedBounds map[ClockID]time.Duration
 	// matchedClocks has the servers with a match since the last change of the log.
-	matchedClocks map[ClockID]bool
-	knownStreams  map[media.Epoch]bool
-	bootID        uint64
+	matchedClocks   map[ClockID]bool
+	knownStreams    map[media.Epoch]bool
+	bootID          uint64
+	hasNewDirectory bool
 	// messageTimes has the latest argument of NoteMessage for each sender, and notedMessages the tightest one that was noted.
 	messageTimes, notedMessages map[ClockID]ordering
 	notedLinks                  map[media.SpeakerID][]epochlog.Link
@@ -208,6 +211,9 @@ func (clocks *clockRecorder) encodeNotes(now clock.Instant, wallTime time.Time) 
 	if clocks.bootID != 0 {
 		addItem(binary.BigEndian.AppendUint64([]byte{bootItem}, clocks.bootID))
 	}
+	if clocks.hasNewDirectory {
+		addItem([]byte{newDirectoryItem})
+	}
 	for _, epoch := range clocks.predecessors {
 		addItem(binary.BigEndian.AppendUint64([]byte{predecessorItem}, uint64(epoch)))
 	}
@@ -261,12 +267,14 @@ func (author *observer) readClockItem(reader *binenc.Reader, noteTime clock.Inst
 		}
 	case bootItem:
 		author.bootID = reader.ReadUint64()
+	case newDirectoryItem:
+		author.hasNewDirectory = true
 	case epochLinkItem:
 		if link := (epochLink{media.SpeakerID(reader.ReadUint16()), epochlog.ReadLink(reader)}); reader.GetError() == nil {
 			author.links = append(author.links, link)
 		}
 	default:
-		return fmt.Errorf("item type is %d, expected at most %d", kind, epochLinkItem)
+		return fmt.Errorf("item type is %d, expected at most %d", kind, newDirectoryItem)
 	}
 	return reader.GetError()
 }

@@ -58,6 +58,8 @@ type observer struct {
 	arrivals     map[entryArrival]bool
 	bootID       uint64
 	links        []epochLink
+	// hasNewDirectory is true for the first start on a data directory.
+	hasNewDirectory bool
 }
 
 // observerMap is keyed by the epoch of the history stream.

@@ -12,6 +12,9 @@ import (
 // firstNoteDelay bounds the time from a meeting's first entry until a server's disk has a note. It can write none before that entry.
 const firstNoteDelay = 500 * time.Millisecond
 
+// NoteNewDirectory states in every clock note that no earlier start has used the data directory.
+func (recorder *Recorder) NoteNewDirectory() { recorder.clocks.hasNewDirectory = true }
+
 // lostStarts has the starts of one region's servers that the control log or another region names, and no note of that region does.
 type lostStarts struct {
 	// lastTimes has the latest known time of each on its own clock.
@@ -21,7 +24,20 @@ type lostStarts struct {
 	hasIssuer bool
 }
 
-func (rule *Rule) findLostStarts(region int, survivors []*observer) lostStarts {
+// hasOnlyLaterDirectories reports whether each server of survivors has a data directory that can be newer than the meeting's first entry.
+func (rule *Rule) hasOnlyLaterDirectories(survivors []*observer) bool {
+	var servers, laterServers deployment.ServerSet
+	first := rule.graph.placeEvent(GetServerClock(rule.entries[0].Stamp.Incarnation), rule.entries[0].Stamp.Time)
+	for _, author := range survivors {
+		if servers.Add(author.server.Index); author.hasNewDirectory && first.getInterval(author.clock).earliest < author.startTime {
+			laterServers.Add(author.server.Index)
+		}
+	}
+	return laterServers == servers
+}
+
+// findLostStarts omits a start that can have ended before its first note, unless includesAll is true.
+func (rule *Rule) findLostStarts(region int, survivors []*observer, includesAll bool) lostStarts {
 	lost, isKnown := lostStarts{lastTimes: map[ClockID]clock.Instant{}}, map[ClockID]bool{}
 	for _, author := range survivors {
 		isKnown[author.clock] = true
@@ -39,7 +55,7 @@ func (rule *Rule) findLostStarts(region int, survivors []*observer) lostStarts {
 	first := rule.graph.placeEvent(GetServerClock(rule.entries[0].Stamp.Incarnation), rule.entries[0].Stamp.Time)
 	for _, author := range rule.collector.observers {
 		for id, match := range author.matches {
-			if match.time.Add(-firstNoteDelay) >= first.getInterval(id).latest {
+			if includesAll || match.time.Add(-firstNoteDelay) >= first.getInterval(id).latest {
 				addStart(match.server, id, match.time)
 			}
 		}
@@ -53,7 +69,8 @@ func (rule *Rule) findLostStarts(region int, survivors []*observer) lostStarts {
 }
 
 // HasLostAllDisks reports whether region ran the meeting on disks that it lost before it learned of the end. Its seal says nothing
-// of that time. One start can have ended before its first note, so the evidence must be a command, or starts of two servers.
+// of that time. A start can have ended before its first note, so any one is evidence only if all directories are newer than the meeting.
+// Otherwise, as after a restore or in an earlier release, the evidence must be a command, or starts of two servers.
 // The result means nothing after a deletion of notes.
 func (rule *Rule) HasLostAllDisks(region int) bool {
 	survivors := slices.DeleteFunc(rule.collector.getObservers(0), func(author *observer) bool { return !author.hasClock || author.region != region })
@@ -61,8 +78,9 @@ func (rule *Rule) HasLostAllDisks(region int) bool {
 	if endIndex < 0 || len(survivors) == 0 {
 		return false
 	}
-	lost := rule.findLostStarts(region, survivors)
-	if !lost.hasIssuer && lost.servers.CountServers() < 2 {
+	isEmptied := rule.hasOnlyLaterDirectories(survivors)
+	lost := rule.findLostStarts(region, survivors, isEmptied)
+	if len(lost.lastTimes) == 0 || !isEmptied && !lost.hasIssuer && lost.servers.CountServers() < 2 {
 		return false
 	}
 	stamp := rule.entries[endIndex].Stamp

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"io/fs"
+	"slices"
 
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/base/node"
@@ -30,6 +31,10 @@ func (store *Store) checkIdentityFiles() {
 
 func (store *Store) restoreIdentityFiles(results []node.DiskResult) {
 	isFirstCheck := store.identity == nil
+	isPresent := func(result node.DiskResult) bool { return !errors.Is(result.Err, fs.ErrNotExist) }
+	if isFirstCheck && (store.config.HasNewDirectory || !slices.ContainsFunc(results, isPresent)) {
+		store.recorder.NoteNewDirectory()
+	}
 	for _, result := range results {
 		if _, err := segment.ParseIdentity(result.Data); err == nil && store.identity == nil {
 			store.identity = result.Data
@@ -44,7 +49,7 @@ func (store *Store) restoreIdentityFiles(results []node.DiskResult) {
 		}
 		// A copy that a new directory lacks is no damage, and one that a full disk cannot restore is reported once.
 		name := segment.IdentityFileNames[index]
-		if !store.isIdentityUnwritten[index] && (!isFirstCheck || !errors.Is(result.Err, fs.ErrNotExist)) {
+		if !store.isIdentityUnwritten[index] && (!isFirstCheck || isPresent(result)) {
 			store.reportDamage(name, 0, cmp.Or(result.Err, errChangedContents))
 		}
 		store.isIdentityUnwritten[index] = true

@@ -49,6 +49,8 @@ type Config struct {
 	SendToOtherRegions func(now clock.Instant, message []byte)
 	// IsLostInRestore reports whether a restore can have replaced a recording of a meeting that its backup did not know. It may be nil.
 	IsLostInRestore func(id segment.MeetingID) bool
+	// HasNewDirectory is true if the driver has written the directory's first identity for this start. A directory without one is new too.
+	HasNewDirectory bool
 }
 
 // Status is what the producer's console and the metrics show about one server's recording.

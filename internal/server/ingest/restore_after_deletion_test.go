@@ -18,22 +18,27 @@ func (cluster *cluster) setPublishing(isPublishing bool) {
 	}
 }
 
+func (cluster *cluster) prepareDeletion() store.Deletion {
+	var prepared []store.Deletion
+	for _, server := range cluster.servers {
+		server.process.runTask(func(now clock.Instant) {
+			deletion, err := server.machine.GetRecordingStore().PrepareDeletion(now, meetingName)
+			testutil.CheckNoError(cluster.t, err)
+			prepared = append(prepared, deletion)
+		})
+	}
+	return store.MergeDeletions(prepared)
+}
+
 // deleteSoundCheck stops all media, and deletes it on all servers.
 func (cluster *cluster) deleteSoundCheck() {
 	t := cluster.t
 	cluster.setPublishing(false)
 	cluster.RunFor(7 * time.Second)
-	var prepared []store.Deletion
-	for _, server := range cluster.servers {
-		server.process.runTask(func(now clock.Instant) {
-			deletion, err := server.machine.GetRecordingStore().PrepareDeletion(now, meetingName)
-			testutil.CheckNoError(t, err)
-			prepared = append(prepared, deletion)
-		})
-	}
+	deletion := cluster.prepareDeletion()
 	for _, server := range cluster.servers {
 		server.process.runTask(func(clock.Instant) {
-			server.machine.GetRecordingStore().CommitDeletion(meetingName, store.MergeDeletions(prepared), func(err error) { testutil.CheckNoError(t, err) })
+			server.machine.GetRecordingStore().CommitDeletion(meetingName, deletion, func(err error) { testutil.CheckNoError(t, err) })
 		})
 	}
 	cluster.RunFor(time.Second)

@@ -227,6 +227,13 @@ func (snapshot *Snapshot) HasSpeaker(id media.SpeakerID) bool {
 	return isNamed
 }
 
+// HasBinding reports whether a NameSpeaker entry has subject.
+func (snapshot *Snapshot) HasBinding(subject string) bool {
+	hasSubject := func(other binding) bool { return other.person.subject == subject }
+	return slices.ContainsFunc(slices.Collect(maps.Values(snapshot.offlineBindings)), hasSubject) ||
+		slices.ContainsFunc(slices.Concat(slices.Collect(maps.Values(snapshot.bindings))...), hasSubject)
+}
+
 // GetSpeakers returns every speaker whose ID an entry names, ordered by ID.
 func (snapshot *Snapshot) GetSpeakers() []SpeakerState {
 	speakers := make([]SpeakerState, 0, len(snapshot.bindings))

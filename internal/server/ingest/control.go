@@ -123,8 +123,6 @@ func (machine *Machine) submitBinding(now clock.Instant, speaker *connection, ep
 	if machine.snapshot.HasSpeaker(claims.Speaker) && holder.Subject == claims.Subject && holder.Name == claims.Name && holder.Language == claims.Language {
 		return nil
 	}
-	_, err := machine.SubmitAction(now, "", control.Action{
-		Kind: control.NameSpeaker, Speaker: claims.Speaker, Subject: claims.Subject, Text: claims.Name, Epoch: epoch, Language: claims.Language,
-	})
+	_, err := machine.SubmitAction(now, "", newBinding(claims, epoch))
 	return err
 }

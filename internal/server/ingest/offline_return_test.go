@@ -1,6 +1,8 @@
 package ingest_test
 
 import (
+	"fmt"
+	"reflect"
 	"testing"
 	"time"
 
@@ -9,6 +11,7 @@ import (
 	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/recording/history"
 	"example.com/meshrelay/internal/testbed/knownbug"
+	"example.com/meshrelay/internal/testbed/simulator/disk"
 )
 
 // No server gets a packet of the speaker after it has left, so the two cases give the servers the same input until it returns.
@@ -78,5 +81,65 @@ func TestExportWaitsForAProgramThatNoRecordNames(t *testing.T) {
 			cluster.t = knownbug.ExpectFailure(t, "n-offline1", `^the export is complete with the problems \[\], expected unverified`)
 			result.checkStatus(archive.Unverified, "")
 		})
+	}
+}
+
+// The servers get only the first packet of the handshake, or the outage starts before the ping that has the epoch.
+func TestExportWaitsForASpeakerOrGuestWhoseOnlyContactWasShort(t *testing.T) {
+	for _, contactDuration := range []time.Duration{0, 120 * time.Millisecond} {
+		for name, start := range map[string]func(t *testing.T) (*cluster, *testSpeaker){
+			"guest": startMeetingWithGuest,
+			"speaker": func(t *testing.T) (*cluster, *testSpeaker) {
+				cluster := newCluster(t, getSingleRegionConfig(2))
+				cluster.speakers[2].startProgram()
+				cluster.RunFor(startupTime)
+				return cluster, cluster.speakers[1]
+			},
+		} {
+			t.Run(fmt.Sprint(name, "/", contactDuration), func(t *testing.T) {
+				cluster, publisher := start(t)
+				publisher.link.SetBlocked(false, contactDuration == 0)
+				publisher.startProgram()
+				cluster.RunFor(contactDuration)
+				publisher.link.SetBlocked(contactDuration != 0, true)
+				cluster.RunFor(time.Second)
+				publisher.restartOffline()
+				cluster.RunFor(3 * time.Second)
+				cluster.command(0, endMeeting, 2*time.Second)
+				cluster.exportBackups(cluster.takeBackups()).checkStatus(archive.Unverified, "can have spoken offline")
+
+				publisher.setOffline(false)
+				cluster.RunFor(2 * resendTime)
+				cluster.acceptGaps(history.Crash)
+				cluster.exportBackups(cluster.takeBackups()).checkStatus(archive.Complete, "")
+			})
+		}
+	}
+}
+
+// This is why TestExportWaitsForAProgramThatNoRecordNames cannot pass: the first meeting's export must be complete.
+func TestSpeakerWhoNeverConnectsChangesNoFileOfAServer(t *testing.T) {
+	t.Parallel()
+	var backups [2][]disk.Snapshot
+	t.Run("meetings", func(t *testing.T) {
+		for index, name := range []string{"absent", "offline"} {
+			t.Run(name, func(t *testing.T) {
+				cluster := newCluster(t, getSingleRegionConfig(2))
+				if cluster.speakers[1].setOffline(true); name == "offline" {
+					cluster.speakers[1].startProgram()
+				}
+				cluster.speakers[2].startProgram()
+				cluster.RunFor(startupTime + 3*time.Second)
+				cluster.command(0, endMeeting, 3*time.Second)
+				if backups[index] = cluster.takeBackups(); name == "absent" {
+					cluster.exportBackups(backups[index]).checkStatus(archive.Complete, "")
+				} else if len(listClosingFiles(cluster.speakers[1].disk.TakeSnapshot())) == 0 {
+					t.Error("the offline speaker has no closing record, expected that of its talk")
+				}
+			})
+		}
+	})
+	if !reflect.DeepEqual(backups[0], backups[1]) {
+		t.Error("the servers' files differ with an offline speaker, expected the same bytes")
 	}
 }

@@ -92,6 +92,8 @@ func (machine *Machine) acceptSpeaker(token string) (any, error) {
 		return nil, session.ErrIgnore // A refusal ends the speaker's program.
 	case claims.Meeting != machine.config.Meeting:
 		return nil, fmt.Errorf("token is for meeting %q, expected %q", claims.Meeting, machine.config.Meeting)
+	}
+	switch machine.noteSpeakerToken(claims); {
 	case !machine.isReady():
 		return nil, session.ErrIgnore
 	case machine.snapshot.IsRemoved(claims.Subject):

@@ -44,6 +44,8 @@ type framePublisher struct {
 	thumbnailTime, mainPictureTime, audioTime time.Duration
 	// stillTime is the media time of the last key frame that repeats a paused video's last picture, or 0.
 	stillTime time.Duration
+	// outdatedEnd is 0, or the media time up to which no picture counts as current.
+	outdatedEnd time.Duration
 	// pictureDelay is the last picture's lateness if it was sparse. It then plays when it leaves the transcoder, and does not delay the audio.
 	pictureDelay   time.Duration
 	nextReportTime clock.Instant
@@ -72,6 +74,15 @@ func (output *framePublisher) publishStillKeyFrame(frame outputFrame) {
 	output.stillTime = frame.mediaTime
 	output.mutex.Unlock()
 	output.publishFrame(frame)
+}
+
+// noteReorderedPause precedes the release of the pictures up to lastTime. If the decoder has held some, a live encoder holds later ones.
+func (output *framePublisher) noteReorderedPause(lastTime time.Duration) {
+	output.mutex.Lock()
+	defer output.mutex.Unlock()
+	if lastTime-output.mainPictureTime >= timestampResolution {
+		output.outdatedEnd = lastTime + timestampResolution
+	}
 }
 
 func (output *framePublisher) passFrame(now clock.Instant, receiver *rtpinput.Receiver, frame outputFrame) error {
@@ -125,9 +136,9 @@ func (output *framePublisher) getThumbnailEnd() time.Duration {
 	return max(output.mainPictureTime, output.thumbnailTime)
 }
 
-// getReplacedTime returns 0 unless a later picture than the one at pictureTime has arrived, or can have been lost.
+// getReplacedTime returns 0 unless a later picture than the one at pictureTime has arrived, or can be lost or in the encoder.
 func (output *framePublisher) getReplacedTime(pictureTime time.Duration) clock.Instant {
-	if pictureTime != 0 && output.timeline.getNewestPictureTime()-pictureTime < timestampResolution {
+	if pictureTime > output.outdatedEnd && output.timeline.getNewestPictureTime()-pictureTime < timestampResolution {
 		pictureTime = output.timeline.getLossTime()
 	}
 	if pictureTime == 0 {

@@ -2,13 +2,11 @@ package studio
 
 import (
 	"bytes"
-	"fmt"
 	"io"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
@@ -34,25 +32,5 @@ func TestPictureThatFillsItsLastTransportPacketDoesNotWaitForTheNext(t *testing.
 	}
 	if bug := knownbug.ExpectFailure(t, "n-input7", "^the picture is demultiplexed 10s after"); delays[0] > time.Second {
 		bug.Errorf("the picture is demultiplexed %v after its arrival, expected at most 1s", delays[0])
-	}
-}
-
-// ffmpeg's decoder holds reordered pictures until further ones arrive, and its deinterlacer holds one.
-func TestLastReorderedOrInterlacedPictureIsPublishedInItsPause(t *testing.T) {
-	for name, options := range map[string]string{"B-frames": "-x264-params bframes=2", "interlaced": "-flags +ildct+ilme -s 160x96"} {
-		t.Run(name, func(t *testing.T) {
-			runWithEachTranscoder(t, func(t *testing.T, test *testServer) {
-				const pictureCount, maxHeldCount = 12, 2
-				connection := test.openConnection()
-				connection.sendPackets(encodePackets(t, fmt.Sprintf("%s%s -vf trim=end_frame=%d -t 3", sourceOptions, options, pictureCount), "flv"))
-				test.waitForFrames(media.MainVideo, pictureCount-maxHeldCount)
-				time.Sleep(keyFrameInterval + time.Second)
-				bug := knownbug.ExpectFailure(t, "n-input7", "^1[01] pictures are published")
-				if count := len(test.waitForFrames(media.MainVideo, 0)); count < pictureCount {
-					bug.Errorf("%d pictures are published in the pause, expected %d", count, pictureCount)
-				}
-				connection.finishStream()
-			})
-		})
 	}
 }

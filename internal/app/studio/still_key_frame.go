@@ -15,22 +15,26 @@ const (
 // inputGroup has the packets from which a new transcoder can decode a video's last picture and all that follow.
 //
 // A paused video is repeated from its last key frame, which can be off air although the picture that it has stopped at is current.
-// A running ffmpeg outputs nothing without input, so another one encodes that picture as a key frame and takes over.
+// A running ffmpeg outputs nothing without input, so another one encodes that picture as a key frame and takes over. The end of the
+// first one's input also releases the pictures that its decoder or deinterlacer holds. The second then holds its key frame instead.
 type inputGroup struct {
 	// config is the track's last packet with isConfig, if it has had one.
 	config inputPacket
 	// packets starts with a key frame, or is empty.
 	packets   []inputPacket
 	sizeBytes int
-	// lastTime is that of the last picture. isLastKey is true if the transcoder has made a key frame of it.
-	lastTime  time.Duration
+	// lastTime is the decoding time of the last packet, and stillTime the greatest presentation time.
+	lastTime, stillTime time.Duration
+	// isLastKey is true if the transcoder has output the last picture as a key frame, or startWithStillKeyFrame has followed it.
 	isLastKey bool
-	// hasInBandConfig is true once a picture has had parameter sets. isDelayed is true once the decoder can hold a picture until the next.
-	hasInBandConfig, isDelayed bool
+	// hasInBandConfig is true once a picture has had parameter sets.
+	hasInBandConfig bool
+	// With isReordered or isInterlaced, the transcoder can hold a picture until the next.
+	isReordered, isInterlaced bool
 }
 
 func (group *inputGroup) addPacket(packet inputPacket) {
-	group.isDelayed = group.isDelayed || packet.presentationOffset != 0 || packet.format.isInterlaced
+	group.isReordered, group.isInterlaced = group.isReordered || packet.presentationOffset != 0, group.isInterlaced || packet.format.isInterlaced
 	if packet.isConfig {
 		group.config, group.packets = packet, nil
 		return
@@ -38,7 +42,11 @@ func (group *inputGroup) addPacket(packet inputPacket) {
 	hasConfig := packet.format != (pictureFormat{})
 	group.hasInBandConfig = group.hasInBandConfig || hasConfig
 	if !packet.isContinuation {
-		group.isLastKey, group.lastTime = group.lastTime == 0 || packet.decodingTime-group.lastTime >= keyFrameInterval, packet.decodingTime
+		group.isLastKey = !group.isReordered && !group.isInterlaced && (group.lastTime == 0 || packet.decodingTime-group.lastTime >= keyFrameInterval)
+		if packet.isIDR {
+			group.stillTime = 0
+		}
+		group.lastTime, group.stillTime = packet.decodingTime, max(group.stillTime, packet.decodingTime+packet.presentationOffset)
 	}
 	switch {
 	case packet.isIDR && !packet.isContinuation && (hasConfig || (group.config.isConfig && !group.hasInBandConfig)):
@@ -51,14 +59,15 @@ func (group *inputGroup) addPacket(packet inputPacket) {
 }
 
 // needsStillKeyFrame reports whether the video has paused before audioTime, at a picture that startWithStillKeyFrame can and should encode.
+// A picture from before stillTime that arrives later is dropped, so there must be no room for one that would be shown for long.
 func (group *inputGroup) needsStillKeyFrame(audioTime time.Duration) bool {
-	return len(group.packets) > 0 && !group.isLastKey && !group.isDelayed && audioTime-group.lastTime >= minAudioLead &&
-		(group.packets[0].decodingTime-timestampResolution)/wrapPeriod == (group.lastTime+timestampResolution)/wrapPeriod
+	return len(group.packets) > 0 && !group.isLastKey && audioTime-group.lastTime >= minAudioLead && group.stillTime-group.lastTime < minSparseInterval &&
+		(group.packets[0].decodingTime-timestampResolution)/wrapPeriod == (group.stillTime+timestampResolution)/wrapPeriod
 }
 
 // startWithStillKeyFrame starts a transcoder whose output begins with the last picture of group.
 func (current *stream) startWithStillKeyFrame(ctx context.Context, group *inputGroup) (*transcoder, error) {
-	first, packets, stillTime := group.packets[0], group.packets, group.lastTime
+	first, packets, stillTime := group.packets[0], group.packets, group.stillTime
 	first.outputStart, group.isLastKey = stillTime-timestampResolution, true
 	process, err := current.server.startTranscoder(ctx, first, func() time.Duration { return current.timeline.getLastTime(videoTrack) }, func(frame outputFrame) {
 		if frame.mediaTime < stillTime+timestampResolution {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -64,6 +65,8 @@ func TestStillKeyFrameNeedsAPauseAndADecodableGroup(t *testing.T) {
 		"no key frame":           {[]inputPacket{config, delta, delta}, minAudioLead, false},
 		"long group":             {append([]inputPacket{config, key}, slices.Repeat([]inputPacket{delta}, maxGroupPacketCount)...), minAudioLead, false},
 		"B-frames":               {[]inputPacket{config, key, {decodingTime: delta.decodingTime, presentationOffset: time.Second}}, minAudioLead, false},
+		"B-frames of motion":     {[]inputPacket{config, key, {decodingTime: delta.decodingTime, presentationOffset: minSparseInterval / 2}}, minAudioLead, true},
+		"interlaced slide":       {[]inputPacket{{decodingTime: time.Minute, isIDR: true, format: pictureFormat{isInterlaced: true}}}, minAudioLead, true},
 		"wrap":                   {[]inputPacket{config, {decodingTime: wrapPeriod - time.Second, isIDR: true}, {decodingTime: wrapPeriod}}, minAudioLead, false},
 	} {
 		var group inputGroup
@@ -84,5 +87,57 @@ func TestAudioReportsAPictureThatWasSkippedAfterALoss(t *testing.T) {
 	packets := demultiplexPackets(t, bytes.NewReader(slices.Concat(data[:start], data[start+transportPacketBytes:])))
 	if !slices.ContainsFunc(selectTrack(packets, audioTrack)[1:], func(packet inputPacket) bool { return packet.followsLoss }) {
 		t.Error("no audio packet follows a loss, expected that the last decodable picture counts as replaced")
+	}
+}
+
+// ffmpeg's decoder holds reordered pictures until further ones arrive, and its deinterlacer holds one.
+func TestLastReorderedOrInterlacedPictureIsPublishedInItsPause(t *testing.T) {
+	for name, options := range map[string]string{"B-frames": "-x264-params bframes=2", "interlaced": "-flags +ildct+ilme -s 160x96"} {
+		t.Run(name, func(t *testing.T) {
+			runWithEachTranscoder(t, func(t *testing.T, test *testServer) {
+				const pictureCount = 12
+				connection := test.openConnection()
+				connection.sendPackets(encodePackets(t, fmt.Sprintf("%s%s -vf trim=end_frame=%d -t 3", sourceOptions, options, pictureCount), "flv"))
+				test.waitForFrames(media.MainVideo, pictureCount)
+				connection.finishStream()
+			})
+		})
+	}
+}
+
+func TestVideoContinuesAfterAPauseThatReleasedItsHeldPicture(t *testing.T) {
+	runWithEachTranscoder(t, func(t *testing.T, test *testServer) {
+		options := strings.NewReplacer("160x90:r=60", "160x96:r=25", ",24", ",10", ",203", ",84").Replace(fadeOptions)
+		packets, connection := encodePackets(t, options+"-flags +ildct+ilme", "flv"), test.openConnection()
+		resumeIndex := slices.IndexFunc(packets, func(packet inputPacket) bool { return packet.decodingTime > 3*time.Second })
+		connection.sendPackets(packets[:resumeIndex])
+		const pausedCount, resumedCount = 10, 6 // The last picture before the pause is repeated as a key frame.
+		test.waitForFrames(media.MainVideo, pausedCount)
+		connection.sendPackets(packets[resumeIndex:])
+		connection.finishStream()
+		if luma, _ := test.decodeLastPicture(pausedCount + resumedCount); math.Round((float64(luma[0])*219/255+16-20)/4) != 89%50 {
+			t.Errorf("the last picture has the luma %d, expected that of the source's picture 89", luma[0])
+		}
+	})
+}
+
+// A live encoder that reorders pictures holds its latest ones, so the last that has arrived can be a slide from backstage.
+func TestPictureThatADecoderHeldForReorderingIsNotRepeatedAsCurrent(t *testing.T) {
+	for _, isHeld := range []bool{false, true} {
+		test := newSimulatedStudio(t)
+		test.pictures, test.frameIntervals[videoTrack] = test.pictures[:1], time.Hour
+		if isHeld {
+			test.transcoders[videoTrack].speedPercent = 0
+		}
+		test.advanceTime(4 * time.Second)
+		test.publisher.noteReorderedPause(test.publisher.timeline.getNewestPictureTime())
+		test.endFaults()
+		test.advanceTime(time.Second)
+		test.toggleStage()
+		test.receiver.RequestKeyFrame(test.now, media.MainVideo)
+		if test.advanceTime(3 * time.Second); test.lastRepetition.CaptureTime == 0 || test.lastRepetition.GetSourceTime() < test.getOnAirStart() != isHeld {
+			t.Errorf("with isHeld=%t, the repetition at %d has the source time %d, expected one before %d only for a held picture",
+				isHeld, test.lastRepetition.CaptureTime, test.lastRepetition.GetSourceTime(), test.getOnAirStart())
+		}
 	}
 }

@@ -36,9 +36,10 @@ const (
 	entryItem
 	bootItem
 	epochLinkItem
-	// newDirectoryItem is empty. No earlier start has used the data directory.
-	newDirectoryItem
 )
+
+// newDirectoryFlag is set in the server's index in a clockNote if no earlier start has used the data directory.
+const newDirectoryFlag = 0x80
 
 // ClockID names a monotonic clock: a speaker's timestamps in one epoch or, with Speaker 0, a server's clock in one start.
 type ClockID Source
@@ -178,6 +179,9 @@ func (clocks *clockRecorder) encodeNotes(now clock.Instant, wallTime time.Time) 
 		return nil
 	}
 	header := []byte{noteVersion, byte(clockNote), clocks.server.Region, clocks.server.Index}
+	if clocks.hasNewDirectory {
+		header[len(header)-1] |= newDirectoryFlag
+	}
 	for _, field := range [...]int64{int64(clocks.clock.Epoch), int64(clocks.startTime), int64(now), wallTime.UnixNano()} {
 		header = binary.BigEndian.AppendUint64(header, uint64(field))
 	}
@@ -211,9 +215,6 @@ func (clocks *clockRecorder) encodeNotes(now clock.Instant, wallTime time.Time) 
 	if clocks.bootID != 0 {
 		addItem(binary.BigEndian.AppendUint64([]byte{bootItem}, clocks.bootID))
 	}
-	if clocks.hasNewDirectory {
-		addItem([]byte{newDirectoryItem})
-	}
 	for _, epoch := range clocks.predecessors {
 		addItem(binary.BigEndian.AppendUint64([]byte{predecessorItem}, uint64(epoch)))
 	}
@@ -232,6 +233,8 @@ func (author *observer) readClockNote(reader *binenc.Reader) error {
 	if err := reader.GetError(); err != nil {
 		return fmt.Errorf("read clock note: %w", err)
 	}
+	author.hasNewDirectory = author.hasNewDirectory || server.Index&newDirectoryFlag != 0
+	server.Index &^= newDirectoryFlag
 	author.hasClock, author.server, author.region, author.clock, author.startTime = true, server, int(server.Region), id, startTime
 	author.addNoteTime(noteTime, wallTime)
 	for reader.GetRemainingBytes() > 0 {
@@ -267,14 +270,12 @@ func (author *observer) readClockItem(reader *binenc.Reader, noteTime clock.Inst
 		}
 	case bootItem:
 		author.bootID = reader.ReadUint64()
-	case newDirectoryItem:
-		author.hasNewDirectory = true
 	case epochLinkItem:
 		if link := (epochLink{media.SpeakerID(reader.ReadUint16()), epochlog.ReadLink(reader)}); reader.GetError() == nil {
 			author.links = append(author.links, link)
 		}
 	default:
-		return fmt.Errorf("item type is %d, expected at most %d", kind, newDirectoryItem)
+		return fmt.Errorf("item type is %d, expected at most %d", kind, epochLinkItem)
 	}
 	return reader.GetError()
 }

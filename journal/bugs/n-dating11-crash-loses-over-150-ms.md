@@ -36,3 +36,15 @@ Media ahead of the clock is dated after the crash. That is a condition in the ma
 
 **Rerun (Z7).** A real agent without a server was killed 1.2 s into its first frames, and the export lacked at most the last 64 ms in two runs. That part is fixed.
 One whose ffmpeg was 2 s ahead of the clock lost those 2 s. That part is open, and `TestMediaAheadOfTheClockReachesTheSpoolWithin150MillisecondsOfItsArrival` is expected to fail.
+
+## The marked test cannot pass
+
+It requires each frame of a lead of 480 ms to be published exactly once, within 150 ms of its arrival. Take two meetings with the same arrivals, in one of which the speaker is muted 200 ms after the last. A published frame is numbered and marked for good.
+
+| The lead is published | Fails |
+| --- | --- |
+| For attendees | With the mute, they get audio that was captured after their server had it, against promise 6. |
+| For the recording only | Without the mute, they hear nothing of a file, all of which arrives with that lead. |
+
+That proves it of the test, and not of the loss. The gateway could hand the speaker a second, withdrawable copy. That file would have to be rewritten every 100 ms for as long as a lead lasts, and each crash would leave up to 100 ms in two epochs.
+It was not built: the lead is dated after the crash, nobody has heard it, the encoder's file still has it, and the export exits with 3. A held queue of a live encoder is a true loss, with the same status.

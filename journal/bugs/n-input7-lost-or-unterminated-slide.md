@@ -123,3 +123,21 @@ Encoder A has no audio, and keeps its slide. Encoder B has stalled, and has chan
 **Fix.** Each layer has its own time. The thumbnail stands for the main pictures that it drops. **Cost.** None.
 
 **Test.** `TestEachLayerRepeatsItsSlideAsCurrentOnlyIfThatIsTheLast`.
+
+## Pictures that a decoder or deinterlacer holds
+
+**Fix.** The restart in a pause now also applies to interlaced video and to B-frames. The end of the first transcoder's input releases what it holds, and the second decodes the group again and holds its key frame instead.
+So the guess above, that this needs a further transcoder, was wrong. `TestLastReorderedOrInterlacedPictureIsPublishedInItsPause` passes unmarked.
+
+**Cost.** One start of ffmpeg for each pause, and so for each interlaced slide, which appears 2 s late. If a live encoder still holds B-frames from the 250 ms before the last picture, those are dropped.
+
+**What has no fix.**
+
+- Encoder A has sent all its pictures. Encoder B is live, and holds its latest ones for reordering, among them a slide that replaced the last one sent backstage. The packets are the same, so a picture that the decoder held is never repeated as current
+  (`TestPictureThatADecoderHeldForReorderingIsNotRepeatedAsCurrent`), and a turn within that pause has no picture.
+- If the last picture is 250 ms or more ahead of its decoding time, a whole slide can still arrive before it. Releasing it would drop that slide, so it waits. The timestamps cannot tell; the slices' order counts could, and are not parsed.
+
+**Not built.** After interlaced motion, the key frame for a turn within the pause needs a third transcoder. And when a later picture reveals that one was lost whole, the export could withhold the repetitions in between.
+A revision in the closing record applies to all streams, so it would withhold that speaker's audio too. It needs a kind, and helps only an encoder that ignores retransmission requests and key frame requests, and sends no reports.
+
+**Tests.** `TestVideoContinuesAfterAPauseThatReleasedItsHeldPicture`, and two more cases of `TestStillKeyFrameNeedsAPauseAndADecodableGroup`.

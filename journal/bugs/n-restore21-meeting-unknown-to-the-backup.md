@@ -33,3 +33,22 @@ since the others have its seal. The rule needs no mark from a restore, so it als
 **Cost.** Such a meeting stays unverified, also if the region had recorded nothing, like one after a restore. A region's own backup does not check this.
 
 **What has no fix.** A region that no other has heard since the meeting's first note. With its disks gone, every byte equals that of a region that was down.
+
+## That proof was wrong too
+
+A region that was down keeps its data directories, and an emptied one has new ones. The notes did not say which. The other regions also remember a start from before the meeting's first note, and the rule ignored those.
+
+**Fix.** The first start on a directory sets a flag in its clock notes. If every server of a region has a directory that can be newer than the meeting's first entry, any lost start is evidence.
+That closes a region of one server, and one that is cut off before the first speaker. Restores and recordings of earlier releases have no flag, and keep the rule above.
+
+- The flag was first an item of one byte. That alone failed `TestServerStaysReadyIfTheUplinksOfBothSiblingsAreCongested`, as [2 of 60 other seeds do](n-isolated1-congested-siblings.md). It is now a spare bit, and that weakness remains.
+- A lower threshold for one server, without the flag, would have given 3 to a server that crashes before its first note.
+
+**Cost.** A region that was down throughout and also lost all its disks gives 3. It has the bytes of one that recorded.
+
+**Tests.** `TestExportTellsAnEmptiedRegionFromOneThatWasDown`: two of its five cases fail without the flag. `TestRegionWhoseNotesWereDeletedDoesNotCountAsEmptied` fails without the export's check for deleted notes, which only a tombstone of an earlier release reaches.
+
+**What has no fix.** Region B starts cut off, records a speaker, and loses all its disks before any other region has had a packet of it. Or B starts for the first time at that later moment, as a slow host of a new deployment does.
+Region A gets the same packets, and B starts on empty disks in both. The second needs 0. `TestExportIsUnverifiedIfARegionThatNobodyHasHeardLosesAllDisks` is marked.
+
+**Not closed, and not proved impossible.** The flag is lost if that first start ends before it has had an entry, and so has written no note. The others' memory of an idle region is lost if they all restart before their first note.

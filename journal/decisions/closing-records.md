@@ -97,7 +97,7 @@ So every server has the same bytes in both, and the first must give 0. The alter
 | Every `start_live` meeting needs an acceptance | No such meeting would exit with 0 by itself. |
 | A list of speakers in the deployment | The control log is that list already. Any command that names Bob makes the export wait for him: `TestExportWaitsForASpeakerWhoNeverConnectedIfACommandNamesThem`. The manual says so. |
 
-The campaign gives no such command, so its checker still reports this case.
+The campaign gives no such command, so its checker still reports this case. [A second look](../bugs/n-offline1-return-without-a-connection.md#a-second-look-the-proof-was-too-wide) closed the cases in which a packet does arrive, and made the proof a test.
 
 ## Dating frames later
 

@@ -78,7 +78,7 @@ The guides now also say that an agent in a partition records beyond its link's e
 Left as they are: the page of a producer's file says "Attendees do not hear you" while the file sounds, and speaks of a screen share after a reload. A room display does not say "Recorded earlier".
 
 Seed 20000195 of the campaign is n-outage12, and not a lost notice. The attendee's last Status is 10 s old, so the checker judges it by its home region, which had the end at 40.10 s. The attendee accepts the manifests of its backup
-in the fallback region, which had it at 40.37 s. Refusing a backup's manifests after that deadline would close it, and would delay the audio until the promotion. That was not tried. Seed 13001865 lacks only media that its export names as withheld.
+in the fallback region, which had it at 40.37 s. Refusing a backup's manifests after that deadline would close it, and would delay the audio until the promotion. That was [done later](../bugs/n-outage11-attendee-without-any-server.md#n-outage12-a-backups-manifests). Seed 13001865 lacks only media that its export names as withheld.
 
 ## Not checked
 

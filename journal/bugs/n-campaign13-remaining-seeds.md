@@ -19,7 +19,7 @@ Replayed on d0705b29, and reduced where the faults are named.
 | 13000036 | The ended meeting is deleted while its speakers still publish. A restore had restarted their servers, so the wait for 5 s without chunks did not refuse. The spools then discard their chunks, as designed. | `liveness_backlog` is a false alarm. |
 | 11400167 | One server has the only copy of 91 unsaved chunks. A flipped bit destroys them, and the speaker's disk is reverted. | Exit status 1 is true. The checker expects 0 or 3 if every saved chunk is there. |
 | 13001865 | All regions lose power three times, and commands cannot be dated. The export names what it withholds. | As promise 6 states. |
-| 13001312 | A full disk refuses the replacement of a provisional file, and a power loss follows its removal. By the code, that removal is not synced, and the checker has already withdrawn the epoch. | J-13, not confirmed by a log |
+| 13001312 | A full disk refuses the replacement of a provisional file, and a power loss undoes its removal. The checker has already withdrawn that epoch. With a synced truncation the seed passes; that was not kept, since the file can be the only copy. | J-13 |
 | 13001860, 13000337 | As before | J-13 and n-campaign11 |
 | 11000515 | As in [closing records](../decisions/closing-records.md#results) | A false 3 |
 | 13000985 | It needs 16 faults, among them the restart of six of seven servers. The programme lacks one key frame from 0.2 s after the last returns, which the speaker's file has. | Not traced further |

@@ -38,3 +38,23 @@ func TestExportIsNotCompleteWithoutTheTurnOfARegionThatStartedEmpty(t *testing.T
 	startProcess(t, nil, "recording", "export", issueLink(t, meeting.directory, "operator", "olga"), "--no-mp4", "--out", t.TempDir()).
 		expectExit(t, 3, "region far lost all its disks")
 }
+
+// The region issues no command and has one server, so only its new data directory shows the loss.
+func TestExportIsNotCompleteAfterTheOnlyServerOfARegionStartedEmpty(t *testing.T) {
+	t.Parallel()
+	const readyText = "region is reachable"
+	meeting, cluster := writeLoopbackRegions(t, []string{"lab", "far"}, 1, requireProducer)
+	servers := meeting.startNamedServers(t, readyText, "lab-1", "far-1")
+	producer := waitForMeeting(t, meeting, cluster, 0)
+	farProducer := producer
+	farProducer.ServerURL, cluster.Agent.Region = cluster.Deployment.Regions[1].Servers[0].URL, "lab"
+	waitForStatus(t, farProducer, "console/session", http.StatusOK)
+	recordClips(t, meeting, cluster, producer, time.Second)
+	killProcesses(t, servers[1])
+	testutil.CheckNoError(t, os.RemoveAll(meeting.getDataDirectory("far-1")))
+	meeting.startNamedServers(t, readyText, "far-1")
+	waitForStatus(t, farProducer, "console/session", http.StatusOK)
+	submitActions(t, producer, control.Action{Kind: control.EndMeeting})
+	startProcess(t, nil, "recording", "export", issueLink(t, meeting.directory, "operator", "olga"), "--no-mp4", "--out", t.TempDir()).
+		expectExit(t, 3, "region far lost all its disks")
+}

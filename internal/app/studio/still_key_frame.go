@@ -25,7 +25,7 @@ type inputGroup struct {
 	sizeBytes int
 	// lastTime is the decoding time of the last packet, and stillTime the greatest presentation time.
 	lastTime, stillTime time.Duration
-	// isLastKey is true if the transcoder has output the last picture as a key frame, or startWithStillKeyFrame has followed it.
+	// isLastKey is true if the transcoder has output the last picture as a key frame, or restartWithStillKeyFrame has followed it.
 	isLastKey bool
 	// hasInBandConfig is true once a picture has had parameter sets.
 	hasInBandConfig bool
@@ -58,15 +58,19 @@ func (group *inputGroup) addPacket(packet inputPacket) {
 	}
 }
 
-// needsStillKeyFrame reports whether the video has paused before audioTime, at a picture that startWithStillKeyFrame can and should encode.
+// needsStillKeyFrame reports whether the video has paused before audioTime, at a picture that restartWithStillKeyFrame can and should encode.
 // A picture from before stillTime that arrives later is dropped, so there must be no room for one that would be shown for long.
 func (group *inputGroup) needsStillKeyFrame(audioTime time.Duration) bool {
 	return len(group.packets) > 0 && !group.isLastKey && audioTime-group.lastTime >= minAudioLead && group.stillTime-group.lastTime < minSparseInterval &&
 		(group.packets[0].decodingTime-timestampResolution)/wrapPeriod == (group.stillTime+timestampResolution)/wrapPeriod
 }
 
-// startWithStillKeyFrame starts a transcoder whose output begins with the last picture of group.
-func (current *stream) startWithStillKeyFrame(ctx context.Context, group *inputGroup) (*transcoder, error) {
+// restartWithStillKeyFrame replaces previous by a transcoder whose output begins with the last picture of group.
+func (current *stream) restartWithStillKeyFrame(ctx context.Context, previous *transcoder, group *inputGroup) (*transcoder, error) {
+	if group.isReordered {
+		current.publisher.noteReorderedPause(group.stillTime)
+	}
+	_ = previous.finishInput() // If the stream is the cause, the next process fails too.
 	first, packets, stillTime := group.packets[0], group.packets, group.stillTime
 	first.outputStart, group.isLastKey = stillTime-timestampResolution, true
 	process, err := current.server.startTranscoder(ctx, first, func() time.Duration { return current.timeline.getLastTime(videoTrack) }, func(frame outputFrame) {

@@ -130,11 +130,7 @@ func (current *stream) convertTrack(ctx context.Context, queue <-chan inputPacke
 			return finishProcess()
 		}
 		if packet.payload == nil {
-			if group.isReordered {
-				current.publisher.noteReorderedPause(group.stillTime)
-			}
-			_ = process.finishInput() // If the stream is the cause, the next process fails too.
-			if process, err = current.startWithStillKeyFrame(ctx, &group); err != nil {
+			if process, err = current.restartWithStillKeyFrame(ctx, process, &group); err != nil {
 				return err
 			}
 			continue

@@ -84,5 +84,8 @@ reached 90% in the same second as with the transfer.
 cannot pay for all audio. With offices of 10, 8% to 17% of it is then missing for up to 10 s, mostly for those on TCP, and main video for up to 11 s. Step 2 was not run in that scenario.
 `TestSmallFirewalledOfficesKeepTheirAudioThroughAnEarlyFailover` shows it, with 84% of the audio, and is marked as expected to fail.
 
+The ratio is now four. A backup has its floor back only 5 s after the ratio is reached, so with nine a failure 6 s after the mesh had formed fell on either side by chance.
+In the 600 pages of `TestFirewalledOfficesKeepTheirAudioThroughAFailover` behind a reverse proxy, main video from 2 s after the failure went from 75, 85 and 53% to 96, 89 and 75% on seeds 2, 3 and 5.
+
 **On real sockets,** with 900 pages on 21 cores and three new seeds, audio was under 90% for at most 1 s, and main video under 50% for 1, 2 and 1 s. One run before the rationing had 1 s and 3 s.
 In 1 of 7 runs of 280 agents on a loaded machine, a tester (a model) saw main video at 39% for one second after a kill. That was not traced.

@@ -28,7 +28,7 @@ const (
 	keptFloorShare = 0.1
 	// While the region's credit is ampleCreditRatio times its floor, the credit that leads a window pays for its bursts. A server
 	// without a group then keeps its advanced floor, which is all that it has for the members of a failed server until they report.
-	ampleCreditRatio = 9
+	ampleCreditRatio = 4
 	// idleWeight is added to the weight of every server, so that an empty region divides its floor evenly.
 	idleWeight = 1.0
 )

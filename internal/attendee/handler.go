@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"example.com/meshrelay/internal/attendee/mesh"
+	"example.com/meshrelay/internal/attendee/rewind"
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/base/node"
 	"example.com/meshrelay/internal/link/peerlink"
@@ -16,7 +17,10 @@ import (
 // eventHandler routes the events of the session table and of the mesh.
 type eventHandler struct{ *Attendee }
 
-func (handler eventHandler) AcceptSession(_ clock.Instant, _ node.Endpoint, remoteKey [32]byte, _ []byte) (any, error) {
+func (handler eventHandler) AcceptSession(_ clock.Instant, _ node.Endpoint, remoteKey [32]byte, credential []byte) (any, error) {
+	if string(credential) == rewindCredential {
+		return handler.acceptRewindLink(remoteKey)
+	}
 	return handler.mesh.AcceptConsumer(remoteKey)
 }
 
@@ -30,6 +34,8 @@ func (attendee *Attendee) routeEstablished(linkOwner any, established peerlink.S
 		attendee.mesh.HandleSupplierEstablished(owner)
 	case *mesh.Consumer:
 		attendee.mesh.HandleConsumerEstablished(owner, established)
+	case *rewind.Link:
+		attendee.rewind.HandleEstablished(owner, established)
 	case *serverLink:
 		attendee.handleServerEstablished(owner)
 	}
@@ -48,7 +54,12 @@ func (attendee *Attendee) routePacket(linkOwner any, counter uint32, plaintext [
 		attendee.mesh.HandleSupplierPacket(owner, counter, plaintext)
 	case *mesh.Consumer:
 		attendee.mesh.HandleConsumerPacket(owner, counter, plaintext)
+	case *rewind.Link:
+		attendee.rewind.HandlePacket(owner, plaintext)
 	case *serverLink:
+		if attendee.rewind != nil && owner == attendee.connection.primary {
+			attendee.rewind.NoteServerPacket(owner.establishTime, plaintext)
+		}
 		if owner.lastStatus != 0 {
 			attendee.connection.lastTimelineContact = attendee.now
 		}
@@ -67,6 +78,8 @@ func (attendee *Attendee) routeClosed(linkOwner any, err error) {
 		attendee.mesh.HandleSupplierClosed(owner)
 	case *mesh.Consumer:
 		attendee.mesh.HandleConsumerClosed(owner)
+	case *rewind.Link:
+		attendee.rewind.HandleClosed(owner)
 	case *serverLink:
 		if refused, isRefused := errors.AsType[*session.RefusedError](err); isRefused {
 			attendee.handleServerRefusal(owner, refused.Reason)
@@ -119,6 +132,11 @@ func (handler eventHandler) HandleControl(from *mesh.Supplier, messageType wire.
 		return nil
 	case wire.SignalType:
 		return wire.Dispatch(body, wire.ParseSignal, handler.handleSignal)
+	case wire.RewindType:
+		if handler.rewind == nil || link != handler.connection.primary {
+			return nil
+		}
+		return handler.rewind.HandleServerMessage(body)
 	case wire.ViewType:
 		return handler.handleView(body)
 	default:

@@ -14,5 +14,8 @@ func (attendee *Attendee) SetLanguage(now clock.Instant, language media.Language
 	attendee.config.Language = language
 	attendee.playout.SetLanguage(language)
 	attendee.mesh.SetLanguage(language)
+	if attendee.rewind != nil {
+		attendee.rewind.SetLanguage(language)
+	}
 	attendee.finishEvent()
 }

@@ -66,6 +66,8 @@ type Config struct {
 	CoreCount int
 	// FindGuestSigner is that of ingest.Config.
 	FindGuestSigner auth.GuestSignerLookup
+	// RewindDisk is that of ingest.Config.
+	RewindDisk node.Disk
 }
 
 var healthByAvailability = [...]wire.Health{ingest.Available: wire.Healthy, ingest.Isolated: wire.Isolated, ingest.Standby: wire.Congested, ingest.Unavailable: wire.CutOff}
@@ -101,7 +103,7 @@ func New(now clock.Instant, config Config, ingestEnv node.Environment, cellEnvs 
 		Deployment: config.Deployment, ID: config.ID, Secrets: config.Secrets, Settings: config.Settings,
 		Meeting: config.Meeting, StartLive: config.StartLive, StartPolicy: config.StartPolicy, Selection: config.Selection, Handover: config.Handover, Restore: config.Restore,
 		Cells: (*cellPublisher)(server), CoreCount: config.CoreCount, Pool: own.pool, Guests: guests, FindGuestSigner: config.FindGuestSigner,
-		HasNewDirectory: config.HasNewDirectory,
+		HasNewDirectory: config.HasNewDirectory, RewindDisk: config.RewindDisk,
 		PublishAvailability: func(availability ingest.Availability) {
 			for _, group := range server.groups {
 				group.publishHealth(healthByAvailability[availability])
@@ -114,6 +116,9 @@ func New(now clock.Instant, config Config, ingestEnv node.Environment, cellEnvs 
 			server.postToCells(func(target *cell.Cell, now clock.Instant) { target.HandleSources(now, sources) })
 		},
 	})
+	for _, target := range server.Cells {
+		target.SetRewindCatalog(server.Ingest.GetRewindCatalog())
+	}
 	return server
 }
 

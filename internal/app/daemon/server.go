@@ -152,7 +152,7 @@ func (process *Server) openMachines(context.Context) (err error) {
 		Deployment: loaded.GetDeploymentView(), ID: loaded.ID, Secrets: loaded.Secrets, CertificateBytes: certificateBytes,
 		Settings: loaded.Deployment.Settings, Meeting: loaded.Deployment.Meeting, StartLive: loaded.StartLive,
 		Subnets:         process.mode.applyDisabledSites(loaded.Subnets),
-		FindGuestSigner: process.findGuestSigner, Restore: restore, HasNewDirectory: process.mode.hasNewDirectory,
+		FindGuestSigner: process.findGuestSigner, Restore: restore, HasNewDirectory: process.mode.hasNewDirectory, RewindDisk: process.openRewindDisk(),
 		CoreCount: runtime.GOMAXPROCS(0), StartPolicy: loaded.StartPolicy, Selection: process.mode.selection, Handover: process.mode.getHandover(),
 	}, process.IngestHost.GetEnvironment(), cellEnvironments)
 	return nil

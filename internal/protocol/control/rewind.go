@@ -16,6 +16,9 @@ type RewindCut struct {
 	Entry *Entry `json:"-"`
 }
 
+// IsRewindCommand reports whether kind concerns only rewinding.
+func (kind ActionKind) IsRewindCommand() bool { return kind >= DisableRewind && kind <= CutRewind }
+
 // FormatRewindCut returns the Text of a CutRewind.
 func FormatRewindCut(start, end time.Time) string {
 	return fmt.Sprintf("%d-%d", start.UnixMilli(), end.UnixMilli())

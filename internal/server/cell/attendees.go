@@ -78,6 +78,9 @@ func (audience *audience) noteReport(attendee *client, join *wire.Join, report *
 	if attendee.site != nil && !attendee.isOfficeRelay {
 		attendee.presence.expiry, attendee.presence.peering = audience.now.Add(audienceTimeout+report.Pause), report.Reception.Peering
 		counts := audience.owed.CountReception(&attendee.presence.cursor, &report.Reception)
+		if attendee.isRewinding(audience.now) {
+			counts = owed.Counts{} // No live media is owed.
+		}
 		if len(report.Reception.Seconds) > 0 {
 			attendee.presence.usesWHEP = report.Reception.IsForwarded
 		}

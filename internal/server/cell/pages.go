@@ -19,7 +19,10 @@ const (
 
 // relaySignal passes signal between two members. The recipient ignores it unless the tracker has introduced the sender.
 func (members *memberRegistry) relaySignal(sender *client, signal wire.Signal) {
-	recipient := members.tracker.FindMember(signal.Peer)
+	recipient, senderID := members.tracker.FindMember(signal.Peer), wire.GetPeerID(sender.link.Session.GetRemoteKey())
+	if recipient == nil {
+		recipient, senderID = members.tracker.FindMember(signal.Peer.GetRewindAlias()), senderID.GetRewindAlias()
+	}
 	interval := signalInterval
 	if sender.isOfficeRelay {
 		interval /= relaySignalFactor
@@ -28,7 +31,7 @@ func (members *memberRegistry) relaySignal(sender *client, signal wire.Signal) {
 		return
 	}
 	sender.observed.restrictSignal(&signal, &members.clients.stunSources)
-	signal.Peer = wire.GetPeerID(sender.link.Session.GetRemoteKey())
+	signal.Peer = senderID
 	members.directives.sendSignal(recipient.Owner.(*client), signal)
 }
 

@@ -27,6 +27,7 @@ func (machine *Machine) handleInterpretedChunk(now clock.Instant, chunk *livechu
 	machine.noteLiveChunk(now, chunk, 0)
 	if machine.isReady() && chunk.Mark == media.OnAir { // Digital silence tells a page that the interpreter is not gone.
 		machine.builder.AddInterpretedChunk(chunk.Chunk, chunk.Header.Language, machine.region.ToRegionTime(chunk.CaptureTime))
+		machine.keepForRewind(chunk, 0, chunk.CaptureTime)
 		machine.counters.PublishedChunkCount++
 	}
 }

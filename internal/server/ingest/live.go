@@ -82,6 +82,7 @@ func (sink *relaySink) HandleChunk(now clock.Instant, source *backbone.Source, c
 func (machine *Machine) publishChunk(now clock.Instant, chunk *livechunk.Chunk, channels media.ChannelSet, captureTime clock.Instant) {
 	if machine.isReady() && chunk.Mark == media.OnAir {
 		machine.builder.AddPostponedChunk(chunk.Chunk, channels, machine.region.ToRegionTime(captureTime), captureTime.Sub(chunk.CaptureTime))
+		machine.keepForRewind(chunk, channels, captureTime)
 		machine.counters.PublishedChunkCount++
 	}
 	if channels != 0 {

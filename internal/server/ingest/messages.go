@@ -31,6 +31,8 @@ const (
 	guestType
 	// shedType is the ID of a stream that the speaker, or the link to the receiver's region, sheds. It is repeated while that lasts.
 	shedType
+	// rewindType is a message of rewindstore.Store, between siblings.
+	rewindType
 )
 
 func (machine *Machine) handleServerMessage(now clock.Instant, peer *backbone.Peer, message []byte) error {
@@ -50,6 +52,8 @@ func (machine *Machine) handleServerMessage(now clock.Instant, peer *backbone.Pe
 		return machine.assignments.HandleAnnouncement(now, int(peer.ID.Index), reader.ReadRest())
 	case messageType == transferType && peer.IsSibling:
 		return machine.config.Pool.HandleTransfer(now, int(peer.ID.Index), reader.ReadRest())
+	case messageType == rewindType && peer.IsSibling && machine.rewind.store != nil:
+		return machine.rewind.store.HandleMessage(now, peer.ID.Index, reader.ReadRest())
 	case messageType == guestType:
 		return machine.handleGuestMessage(now, peer, &reader)
 	case messageType == presenceType:

@@ -72,6 +72,8 @@ type Attendee struct {
 	screen    screen
 	listening listening
 	ownStalls ownStalls
+	// rewind is nil without Config.HasRewinds.
+	rewind *rewindState
 	// primary and lastContact are known only from decoded packets.
 	primary     primaryHistory
 	lastContact serverContact
@@ -96,6 +98,9 @@ func (shard *Shard) AddAttendee(host Host, site int) *Attendee {
 		positions: make([][media.KindCount]playoutPosition, len(shard.meeting.phases)),
 		window:    newSlotWindow(shard.meeting, host.Region, now),
 	}
+	if shard.meeting.config.HasRewinds {
+		attendee.rewind = &rewindState{}
+	}
 	if previous := shard.attendees[host.Index]; previous != nil {
 		previous.endStay(now)
 	}
@@ -117,6 +122,9 @@ func (attendee *Attendee) endStay(now time.Duration) {
 		return
 	}
 	attendee.settleSlots(now)
+	if attendee.rewind != nil {
+		attendee.finishRewindRequest(now)
+	}
 	attendee.confirmServedFrames(!attendee.primary.isOverdue(now))
 	attendee.hasLeft, attendee.record.Stay.End = true, now
 	record := attendee.record
@@ -197,10 +205,15 @@ func (attendee *Attendee) PlayFrame(_ clock.Instant, frame *media.PlayedFrame) {
 		attendee.addViolation(WrongChunk, now, "played %v from counter %d with a payload that the speaker did not send", frame.Stream, frame.FirstCounter)
 		return
 	}
+	attendee.checkLanguage(now, frame)
+	if frame.RewindRate != 0 {
+		attendee.noteRewoundFrame(now, verified, frame, isInOrder)
+		return
+	}
+	attendee.noteLiveFrame(now, verified, frame.Channels)
 	if delay := now - verified.captureTime; frame.Stream.Kind == media.Audio && delay > PlayDeadline {
 		attendee.addViolation(LateAudio, now, "played %v counter %d %v after capture, expected at most %v", frame.Stream, frame.FirstCounter, delay, PlayDeadline)
 	}
-	attendee.checkLanguage(now, frame)
 	attendee.noteAiredFrame(verified, frame.Channels)
 	if !isInOrder || attendee.hasLeft {
 		return

@@ -18,6 +18,8 @@ type Command struct {
 	Kind control.ActionKind
 	// Target is the speaker or attendee that the command names, if any.
 	Target Host
+	// Cut is the span of a CutRewind.
+	Cut Period
 	// Time is when a server of the region at index Region accepted it.
 	Time   time.Duration
 	Region int
@@ -43,7 +45,7 @@ func NewCommand(kind control.ActionKind, target Host, acceptTime time.Duration, 
 }
 
 func (command *Command) String() string {
-	if command.Kind == control.GoLive || command.Kind == control.EndMeeting {
+	if command.Kind == control.GoLive || command.Kind == control.EndMeeting || command.Kind.IsRewindCommand() {
 		return fmt.Sprintf("%v at %v", command.Kind, command.Time)
 	}
 	return fmt.Sprintf("%v of %v at %v", command.Kind, command.Target, command.Time)

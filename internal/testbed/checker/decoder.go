@@ -6,6 +6,7 @@ import (
 	"example.com/meshrelay/internal/link/session"
 	"example.com/meshrelay/internal/protocol/media/stripe"
 	"example.com/meshrelay/internal/protocol/wire"
+	"example.com/meshrelay/internal/protocol/wire/rewindwire"
 )
 
 // minRetryHint is the shortest retry hint that a refusal may carry.
@@ -138,7 +139,7 @@ func (decoder *packetDecoder) decodePeerPacket(from, to Host, packet []byte) {
 func (decoder *packetDecoder) decodeEgressPacket(to Host, wireBytes int, packet []byte) {
 	second := decoder.shard.getCurrentSecond(to)
 	var mediaBytes [wire.CauseCount]int
-	var messageBytes, audioBytes int
+	var messageBytes, audioBytes, rewindBytes int
 	hasStatus := false
 	reader := readPacket(packet)
 	for messageType, body, isPresent := reader.ReadMessage(); isPresent; messageType, body, isPresent = reader.ReadMessage() {
@@ -150,6 +151,11 @@ func (decoder *packetDecoder) decodeEgressPacket(to Host, wireBytes int, packet 
 			}
 		} else if messageType == wire.RefusalType {
 			second[rescueRefusals]++
+		} else if messageType == wire.RewindType {
+			message, _ := rewindwire.Parse(body) // A malformed one is no chunk.
+			if _, isChunk := message.(rewindwire.Chunk); isChunk {
+				rewindBytes += len(body)
+			}
 		}
 		hasStatus = hasStatus || messageType == wire.StatusType
 	}
@@ -159,6 +165,10 @@ func (decoder *packetDecoder) decodeEgressPacket(to Host, wireBytes int, packet 
 			second[causeCounters[cause]] += int64(wireBytes * byteCount / messageBytes)
 			remainingBytes -= wireBytes * byteCount / messageBytes
 		}
+	}
+	if rewindBytes > 0 {
+		second[rewindServerBytes] += int64(wireBytes * rewindBytes / messageBytes)
+		remainingBytes -= wireBytes * rewindBytes / messageBytes
 	}
 	second[controlBytes] += int64(remainingBytes)
 	switch _, isTransport := session.PeekPlaintext(packet); {

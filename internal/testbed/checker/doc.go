@@ -162,6 +162,18 @@
 //     only.
 //   - server_cpu_seconds, server_max_rss_bytes: Sum and maximum over the server processes. Sockets only.
 //
+// A rewind lasts from its jump to the next live frame, and no live media is owed until 2 s after it. Its frames are checked like
+// live ones, except for their delay, and are in order between two jumps. A jump that no user asked for, or that lands over 8 s
+// too early, is an order violation. It is off_air_played if a frame is rewound to over 10 s after the completion of a command
+// that covers its capture time, of a cut, of the off switch or of the end. A rewound frame is delivered only if the attendee has
+// played nothing of its kind and time.
+//
+//   - rewind_on_time: The time in which main video and all audio played, over the time from a rewind's first sound and picture to
+//     its end. A rewind that never starts counts whole.
+//   - rewind_start_p99_ms: From the request to sound and picture.
+//   - rewind_server_share: Wire bytes of rewound media from servers, over the rewound payload that was played, which includes
+//     what an attendee had kept itself.
+//
 // These need decoded messages, so only the simulator has them:
 //
 //   - egress_by_cause: egress_share split into seeds, rescues, leases, server_fed and control. TCP handshakes,

@@ -47,6 +47,7 @@ func (meeting *Meeting) Evaluate(summary *Summary) *Result {
 	evaluation.checkCommands()
 	evaluation.checkDeletions()
 	evaluation.checkAiredFrames()
+	evaluation.checkRewoundFrames()
 	evaluation.checkRemovals()
 	evaluation.checkExport()
 	evaluation.checkRescuePriority()

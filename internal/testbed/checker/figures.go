@@ -145,8 +145,9 @@ func (audience *audience) computeFigures() Figures {
 	audience.addAttendeeFigures(&figures)
 	audience.addSessionFigures(&figures)
 	audience.addServerFigures(&figures)
+	audience.addRewindFigures(&figures, &total)
 	getShare := func(cause int) Figure { return getRatio(total[cause], total[deliveredBytes]) }
-	figures.EgressByCause = &EgressCauses{getShare(seedBytes), getShare(rescueBytes), getShare(leaseBytes), getShare(serverFedBytes), getShare(controlBytes), getShare(tcpBytes)}
+	figures.EgressByCause = &EgressCauses{getShare(seedBytes), getShare(rescueBytes), getShare(leaseBytes), getShare(serverFedBytes), getShare(controlBytes), getShare(tcpBytes), getShare(rewindServerBytes)}
 	if audience.summary.HasDecodedPackets {
 		figures.StaleRequestShare, figures.MaxStarvingCount = getRatio(total[staleRequests], total[chunkRequests]), 0
 		for _, second := range audience.sums.Seconds[meeting.firstSecond:meeting.endSecond] {

@@ -95,6 +95,7 @@ func (evaluation *evaluation) computeLanguageFigures(language media.Language) Fi
 	figures, missing := selected.computeFigures(), getMissingFigure()
 	figures.EgressShare, figures.MaxWindowEgressShare, figures.MeshEgressShare, figures.UploadPerDelivered = missing, missing, missing, missing
 	figures.SavedShare, figures.SiteCopies, figures.MaxStarvingCount, figures.EgressByCause = missing, missing, missing, nil
+	figures.RewindServerShare = missing
 	figures.AttendeesPerServerCore, figures.ServerCPUSeconds, figures.ServerMaxResidentBytes = missing, missing, missing
 	return figures
 }

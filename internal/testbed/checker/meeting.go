@@ -54,12 +54,14 @@ type Config struct {
 	// StartsWaiting is true if the meeting begins before it is live, with every speaker backstage. HasCommands is true
 	// if the driver calls Shard.NoteCommands.
 	StartsWaiting, HasCommands bool
+	// HasRewinds permits Attendee.NoteRewind.
+	HasRewinds bool
 }
 
 // NewConfig returns the configuration with the outages that the events of runPlan cause.
 func NewConfig(runPlan *plan.Plan) Config {
 	_, startsWaiting := runPlan.GetGoLiveTime()
-	config := Config{Plan: runPlan, StartsWaiting: startsWaiting, HasCommands: startsWaiting}
+	config := Config{Plan: runPlan, StartsWaiting: startsWaiting, HasCommands: startsWaiting, HasRewinds: runPlan.Scenario.HasRewinds()}
 	for _, event := range runPlan.Events {
 		period := Period{Start: event.Start, End: event.End}
 		if event.Action == scenario.ActionRestartSpeaker {

@@ -44,7 +44,8 @@ type EgressCauses struct {
 	ServerFed Figure `json:"server_fed"`
 	Control   Figure `json:"control"`
 	// TCP is the part of Control that is handshakes, acknowledgments and retransmissions.
-	TCP Figure `json:"tcp"`
+	TCP    Figure `json:"tcp"`
+	Rewind Figure `json:"rewind,omitzero"`
 }
 
 // WorstAttendee is the attendee with the lowest share of frames on time.
@@ -94,6 +95,9 @@ type Figures struct {
 	AttendeesPerServerCore    Figure        `json:"attendees_per_server_core"`
 	ServerCPUSeconds          Figure        `json:"server_cpu_seconds"`
 	ServerMaxResidentBytes    Figure        `json:"server_max_rss_bytes"`
+	RewindOnTime              Figure        `json:"rewind_on_time"`
+	RewindStartP99            Figure        `json:"rewind_start_p99_ms"`
+	RewindServerShare         Figure        `json:"rewind_server_share"`
 
 	// The remaining keys explain the ones above.
 	MainLate           Figure        `json:"main_late"`

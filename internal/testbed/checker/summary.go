@@ -15,7 +15,7 @@ import (
 )
 
 // summaryVersion changes with every change to the fields of Summary or their meaning.
-const summaryVersion = 11
+const summaryVersion = 12
 
 // The counters of one second. Frames count at their capture time and bytes when they are sent or played.
 const (
@@ -59,6 +59,11 @@ const (
 	sessionlessBytes
 	statusBytes
 	primaryAudioBytes
+	// rewindTime and rewindOnTime are nanoseconds. rewindServerBytes is the wire bytes of the rewound media that servers sent.
+	rewindTime
+	rewindOnTime
+	rewoundBytes
+	rewindServerBytes
 	counterCount
 )
 
@@ -68,6 +73,7 @@ const (
 	audioPlayDelay
 	uplinkQueueDelay
 	mergeDelay
+	rewindStartDelay
 	histogramCount
 )
 
@@ -145,6 +151,10 @@ type Summary struct {
 	Aired map[airedKey]slotSet
 	// Served has the same slots by the region of the attendee's primary server.
 	Served map[servedKey]slotSet
+	// Rewound has the last time at which each slot was played in a rewind, and RewoundTicks each region's ticks with such a frame,
+	// if the run has commands.
+	Rewound      map[airedKey][]time.Duration
+	RewoundTicks map[uint8]slotSet
 	// OffAirNotices has those of the speakers with a fallback region.
 	OffAirNotices map[noticeKey][]offAirNotice
 	// FallbackTicks has the ticks with a packet between an attendee and a server of its fallback region.
@@ -175,6 +185,7 @@ func NewSummary() *Summary {
 		Groups: map[groupKey]*group{}, Played: map[media.StreamID]playedFrames{}, Sent: map[media.StreamID]*streamLog{},
 		Recorded: map[media.StreamID][]recordedChunk{}, SiteIngressBytes: map[int]int64{}, Backbone: map[direction]*backboneLog{},
 		Aired: map[airedKey]slotSet{}, Served: map[servedKey]slotSet{}, OffAirNotices: map[noticeKey][]offAirNotice{}, FallbackTicks: map[Host]slotSet{},
+		Rewound: map[airedKey][]time.Duration{}, RewoundTicks: map[uint8]slotSet{},
 	}
 }
 
@@ -205,6 +216,7 @@ func (summary *Summary) Merge(other *Summary) {
 	}
 	mergeSlotSets(summary.Aired, other.Aired)
 	mergeSlotSets(summary.Served, other.Served)
+	summary.mergeRewinds(other)
 	mergeSlotSets(summary.FallbackTicks, other.FallbackTicks)
 	for key, notices := range other.OffAirNotices {
 		summary.OffAirNotices[key] = append(summary.OffAirNotices[key], notices...)

@@ -18,6 +18,7 @@ var pageTargets = map[string]func(list *targetList){
 	"all-browsers-relays":      (*targetList).addAllBrowsersTargets,
 	"all-browsers-no-mdns":     (*targetList).addAllBrowsersTargets,
 	"interpreters":             (*targetList).addInterpreterTargets,
+	"latecomers":               (*targetList).addLatecomerTargets,
 	"half-browsers":            func(list *targetList) { list.addQuality(0.075, 0.9995, 0.998) },
 	"peak-faults-browsers":     (*targetList).addServerFaultTargets,
 	"rolling-restart-browsers": (*targetList).addServerFaultTargets,

@@ -93,7 +93,8 @@ func (report *Report) buildTables() []table {
 	scopes := slices.Concat([]scope{{"total", report.Total}}, selectScopes("", report.RegionNames, report.Regions), selectScopes("class ", report.ClassNames, report.Classes))
 	tables := []table{
 		buildFigureTable("Egress and quality", scopes, qualityColumns), buildFigureTable("Delays in ms (p99), and cost", scopes, delayColumns),
-		buildFigureTable("Languages", report.selectLanguages(), languageColumns), buildCauseTable(scopes), report.buildProcessTable(), report.buildEventTable(), report.buildTargetTable(), report.buildViolationTable(),
+		buildFigureTable("Languages", report.selectLanguages(), languageColumns), buildRewindTable(scopes),
+		buildCauseTable(scopes), report.buildProcessTable(), report.buildEventTable(), report.buildTargetTable(), report.buildViolationTable(),
 	}
 	return slices.DeleteFunc(tables, func(candidate table) bool { return len(candidate.Rows) < 2 })
 }

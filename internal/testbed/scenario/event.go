@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"slices"
 	"time"
 
 	"example.com/meshrelay/internal/protocol/media"
@@ -17,6 +18,7 @@ const (
 	ActionDegrade         Action = "degrade"
 	ActionChangeAddress   Action = "change_address"
 	ActionChangeLanguage  Action = "change_language"
+	ActionRewind          Action = "rewind"
 	ActionMisbehave       Action = "misbehave"
 	ActionSwitchSpeaker   Action = "switch_speaker"
 	ActionRestartSpeaker  Action = "restart_speaker"
@@ -90,8 +92,11 @@ type Event struct {
 	Action Action
 	// For is how long the effect lasts. 0 means until the end of the run.
 	For time.Duration
-	// Over spreads the joins or leaves evenly.
-	Over   time.Duration
+	// Over spreads the joins, leaves or rewinds evenly.
+	Over time.Duration
+	// A rewind jumps back by a random time up to By, and plays at Speed.
+	By     time.Duration
+	Speed  float64
 	Select Selection
 	// Region is where attendees join: an index, or Any.
 	Region int
@@ -112,6 +117,11 @@ type Event struct {
 	Between [2]int
 	Access  AccessOverride
 	Link    LinkOverride
+}
+
+// HasRewinds reports whether any event is a rewind.
+func (scenario *Scenario) HasRewinds() bool {
+	return slices.ContainsFunc(scenario.Events, func(event Event) bool { return event.Action == ActionRewind })
 }
 
 // AccessOverride holds the keys of an Access that an event sets. The others are nil.

@@ -15,6 +15,7 @@ var actionKeys = map[Action][]string{
 	ActionDegrade:         append([]string{"select", "for"}, accessKeys...),
 	ActionChangeAddress:   {"select"},
 	ActionChangeLanguage:  {"select", "language"},
+	ActionRewind:          {"select", "by", "over", "speed"},
 	ActionMisbehave:       {"select", "for", "mode"},
 	ActionSwitchSpeaker:   {"count", "interval"},
 	ActionRestartSpeaker:  {"for"},
@@ -63,6 +64,9 @@ func (reader *reader) readEvent(action Action, fields mapping) Event {
 		}
 	case ActionChangeLanguage:
 		event.Language = reader.readEventLanguage(fields.getField("language"))
+	case ActionRewind:
+		event.By = readPeriod(fields.getField("by"))
+		event.Speed = readOptional(fields.getField("speed"), 1, func(speed field) float64 { return speed.readNumber(1, 2) })
 	case ActionMisbehave:
 		event.Mode = readChoice(fields.getField("mode"), MisbehaviorCorrupt, MisbehaviorWithhold, MisbehaviorGreedy)
 	case ActionSwitchSpeaker:

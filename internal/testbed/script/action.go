@@ -41,6 +41,8 @@ const (
 	SetPartitioned
 	// SetLanguage makes an attendee select Language.
 	SetLanguage
+	// Rewind makes an attendee jump back by Offset, and play at Speed.
+	Rewind
 )
 
 // NoHost is the Host of SetBackbone and SetPartitioned.
@@ -61,6 +63,8 @@ type Action struct {
 	IsCutFromServers bool
 	Mode             scenario.Misbehavior
 	Language         media.Language
+	Offset           time.Duration
+	Speed            float64
 	Disk             scenario.DiskState
 	Access           link.Access
 	Backbone         link.Backbone

@@ -1,7 +1,9 @@
 package script
 
 import (
+	"math/rand/v2"
 	"slices"
+	"time"
 
 	"example.com/meshrelay/internal/testbed/link"
 	"example.com/meshrelay/internal/testbed/plan"
@@ -17,6 +19,10 @@ func (script *Script) startEvent(index int) {
 			for _, target := range slices.Backward(script.selectAttendees(index)) {
 				script.insertStep(target.At, func() { script.stopHost(script.plan.GetAttendeeHost(target.Attendee), index, event.IsSilent) })
 			}
+		}
+	case scenario.ActionRewind:
+		for _, target := range slices.Backward(script.selectAttendees(index)) {
+			script.insertStep(target.At, func() { script.startRewind(script.plan.GetAttendeeHost(target.Attendee), index) })
 		}
 	case scenario.ActionPartition, scenario.ActionDegradeBackbone:
 		script.backboneEvents = append(script.backboneEvents, index)
@@ -35,6 +41,14 @@ func (script *Script) startEvent(index int) {
 				script.endEffect(host, index)
 			}
 		})
+	}
+}
+
+// startRewind draws the offset from the seed, the host and the event, so every worker draws the same.
+func (script *Script) startRewind(host, index int) {
+	if event := &script.plan.Events[index]; script.hosts[host].isRunning && script.findEffect(host, scenario.ActionPause) == nil {
+		random := rand.New(rand.NewPCG(script.plan.Scenario.Seed, uint64(index)<<32|uint64(host)))
+		script.emitAction(Action{Kind: Rewind, Host: host, Event: index, Offset: 1 + time.Duration(random.Int64N(int64(event.By))), Speed: event.Speed})
 	}
 }
 

@@ -68,6 +68,8 @@ func (target *Node) applyAction(action script.Action) {
 		target.host.ChangeAddress()
 	case script.SetLanguage:
 		target.SetLanguage(action.Language)
+	case script.Rewind:
+		target.Rewind(action.Offset, action.Speed)
 	case script.SetMisbehavior:
 		target.SetMisbehavior(action.Mode)
 	case script.SetIsolated:

@@ -26,6 +26,8 @@ type Request struct {
 	Kind control.ActionKind
 	// Target is the host index of the speaker or attendee that the command names. GoLive and EndMeeting ignore it.
 	Target int
+	// Cut is the span of a CutRewind, in run time.
+	Cut checker.Period
 }
 
 // Producer gives commands through the calls behind the console's routes, and records every answer for the checker. It
@@ -107,7 +109,10 @@ func (producer *Producer) HasCommand(request Request, includesLost bool) bool {
 func (producer *Producer) submitCommand(server *Node, request Request) (isAccepted bool) {
 	simulation, run := producer.simulation, producer.simulation.options.Plan
 	action, target := control.Action{Kind: request.Kind}, checker.Host{}
-	if request.Kind != control.GoLive && request.Kind != control.EndMeeting {
+	if request.Kind == control.CutRewind {
+		runStart := server.getWallTime().Add(-simulation.GetTime())
+		action.Text = control.FormatRewindCut(runStart.Add(request.Cut.Start-time.Millisecond), runStart.Add(request.Cut.End+2*time.Millisecond))
+	} else if request.Kind != control.GoLive && request.Kind != control.EndMeeting && !request.Kind.IsRewindCommand() {
 		// Normalize keeps the one of the two fields that the kind uses.
 		action.Subject, action.Text = provision.GetSubject(run, request.Target), provision.GetSubject(run, request.Target)
 		role, index := run.LocateHost(request.Target)
@@ -117,7 +122,7 @@ func (producer *Producer) submitCommand(server *Node, request Request) (isAccept
 		}
 	}
 	command := checker.NewCommand(request.Kind, target, simulation.GetTime(), len(run.Scenario.Regions))
-	command.Region = int(server.host.GetInfo().Region)
+	command.Region, command.Cut = int(server.host.GetInfo().Region), request.Cut
 	var id control.EntryID
 	server.callIngest(func(now clock.Instant, machine *ingest.Machine) {
 		for index, earlier := range producer.ids {

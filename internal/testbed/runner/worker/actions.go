@@ -107,6 +107,8 @@ func (local *localHost) applyClientAction(action script.Action) {
 		running.host.ChangeAddress()
 	case script.SetLanguage:
 		running.setLanguage(action.Language)
+	case script.Rewind:
+		running.startRewind(action.Offset, action.Speed)
 	case script.SetMisbehavior:
 		local.observer.SetMisbehaving(action.Mode != "")
 		running.rewriter.SetMode(action.Mode)

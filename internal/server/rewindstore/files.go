@@ -1,0 +1,103 @@
+package rewindstore
+
+import (
+	"fmt"
+	"log/slog"
+	"slices"
+	"strconv"
+	"strings"
+
+	"example.com/meshrelay/internal/base/clock"
+	"example.com/meshrelay/internal/base/node"
+	"example.com/meshrelay/internal/protocol/wire/rewindwire"
+)
+
+// maxFileBytes bounds a segment: both video parts at their limit, and audio.
+const maxFileBytes = 12 << 20
+
+// segmentFiles keeps one file for each slot of one meeting, in a directory of its own. Nothing is synced: a torn file fails its checksum.
+type segmentFiles struct {
+	disk   node.Disk
+	logger *slog.Logger
+	// prefix starts the names of the meeting's files.
+	prefix string
+	// slots is sorted, and is valid once isListed.
+	slots               []rewindwire.Slot
+	isListed, isFailing bool
+}
+
+func (files *segmentFiles) getName(slot rewindwire.Slot) string {
+	return fmt.Sprintf("%s%d", files.prefix, slot)
+}
+
+// listFiles finds the meeting's files, and removes all others. A directory that cannot be listed counts as empty.
+func (files *segmentFiles) listFiles() {
+	files.disk.Submit(node.DiskRequest{Operation: node.DiskList}, func(_ clock.Instant, result node.DiskResult) {
+		files.noteResult(result.Err)
+		for _, file := range result.Files {
+			number, isOwn := strings.CutPrefix(file.Name, files.prefix)
+			if slot, err := strconv.ParseInt(number, 10, 32); isOwn && err == nil {
+				files.slots = append(files.slots, rewindwire.Slot(slot))
+			} else {
+				files.disk.Submit(node.DiskRequest{Operation: node.DiskRemove, Name: file.Name}, nil)
+			}
+		}
+		slices.Sort(files.slots)
+		files.isListed = true
+	})
+}
+
+// noteResult logs the first of consecutive failures.
+func (files *segmentFiles) noteResult(err error) {
+	if err != nil && !files.isFailing {
+		files.logger.Warn("rewind segments cannot be stored or read; siblings supply them", "error", err)
+	}
+	files.isFailing = err != nil
+}
+
+// findNextSlot returns the first stored slot from slot on, or noSlot.
+func (files *segmentFiles) findNextSlot(slot rewindwire.Slot) rewindwire.Slot {
+	if index, _ := slices.BinarySearch(files.slots, slot); index < len(files.slots) {
+		return files.slots[index]
+	}
+	return noSlot
+}
+
+// writeFile stores data unless slot has a file.
+func (files *segmentFiles) writeFile(slot rewindwire.Slot, data []byte) {
+	index, isStored := slices.BinarySearch(files.slots, slot)
+	if isStored {
+		return
+	}
+	files.slots = slices.Insert(files.slots, index, slot)
+	files.disk.Submit(node.DiskRequest{Operation: node.DiskAppend, Name: files.getName(slot), Data: data}, func(_ clock.Instant, result node.DiskResult) {
+		if files.noteResult(result.Err); result.Err != nil {
+			files.removeFiles(slot, slot+1)
+		}
+	})
+}
+
+// readFile calls done with the file of slot and its contents, or with nil after it has removed a damaged one.
+func (files *segmentFiles) readFile(slot rewindwire.Slot, done func(now clock.Instant, file *segmentFile, data []byte)) {
+	files.disk.Submit(node.DiskRequest{Operation: node.DiskRead, Name: files.getName(slot), Length: maxFileBytes}, func(now clock.Instant, result node.DiskResult) {
+		file, err := (*segmentFile)(nil), result.Err
+		if err == nil {
+			file, err = parseFile(slot, result.Data)
+		}
+		if files.noteResult(err); err != nil {
+			files.removeFiles(slot, slot+1)
+			file = nil
+		}
+		done(now, file, result.Data)
+	})
+}
+
+// removeFiles removes the slots from first up to end.
+func (files *segmentFiles) removeFiles(first, end rewindwire.Slot) {
+	firstIndex, _ := slices.BinarySearch(files.slots, first)
+	endIndex, _ := slices.BinarySearch(files.slots, end)
+	for _, slot := range files.slots[firstIndex:endIndex] {
+		files.disk.Submit(node.DiskRequest{Operation: node.DiskRemove, Name: files.getName(slot)}, nil)
+	}
+	files.slots = slices.Delete(files.slots, firstIndex, endIndex)
+}

@@ -1,0 +1,40 @@
+package simulator
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"example.com/meshrelay/internal/attendee"
+	"example.com/meshrelay/internal/base/clock"
+	"example.com/meshrelay/internal/base/node"
+	"example.com/meshrelay/internal/testbed/simulator/disk"
+)
+
+// openRewindDisk returns the server's directory of rewind segments for the program that owner starts, or nil in a run without rewinds.
+// It has its own queue, as on a real server.
+func (target *Node) openRewindDisk(owner *machine) node.Disk {
+	if !target.simulation.options.Settings.Rewind.Enabled {
+		return nil
+	}
+	if target.rewindDisk == nil {
+		target.rewindDisk = target.simulation.newDisk(rand.New(rand.NewPCG(target.simulation.options.Plan.Scenario.Seed, ^uint64(target.index))))
+	}
+	return &diskQueue{disk: target.rewindDisk, machine: owner}
+}
+
+// GetRewindDisk returns a server's directory of rewind segments. It is nil before its first start, and in a run without rewinds.
+func (target *Node) GetRewindDisk() *disk.Disk { return target.rewindDisk }
+
+// Rewind makes an attendee jump back by offset and play at speed. It ignores a program that is paused or has ended.
+func (target *Node) Rewind(offset time.Duration, speed float64) {
+	if target.attendee == nil || len(target.machines) == 0 || target.machines[0].isPaused {
+		return
+	}
+	program, _ := target.machines[0].getProgram().(*attendee.Attendee)
+	observer := target.attendee
+	target.machines[0].Post(func(now clock.Instant) {
+		observer.NoteRewind(offset)
+		program.SeekRewindBy(now, -offset)
+		program.SetRewindRate(now, speed)
+	})
+}

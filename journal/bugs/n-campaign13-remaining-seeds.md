@@ -23,3 +23,5 @@ Replayed on d0705b29, and reduced where the faults are named.
 | 13001860, 13000337 | As before | J-13 and n-campaign11 |
 | 11000515 | As in [closing records](../decisions/closing-records.md#results) | A false 3 |
 | 13000985 | It needs 16 faults, among them the restart of six of seven servers. The programme lacks one key frame from 0.2 s after the last returns, which the speaker's file has. | Not traced further |
+
+**Simulated,** 700 seeds from 35,000,001 on a16b95e0, judged only for the export's status, off-air media, lost or unsaved chunks and deletions. One failed: 35000544, with the restore and the absent speaker of n-campaign11. None had a false 0 or a false 3.

@@ -16,6 +16,8 @@ type egressCost float64
 const (
 	// packetCost is for TCP's acknowledgment of a packet that is no Report or Ping.
 	packetCost egressCost = 52 * 4
+	// requestCost is for the answer to a packet of requests, which is about one full packet. The audience seldom uses this share.
+	requestCost egressCost = 1500
 	// statusCost is for a wire.Status and the acknowledgment of its Ping.
 	statusCost egressCost = 200 * 15
 	// standbyDialCost is for the handshakes of a backup while the primary answers, and failoverDialCost while it does not.
@@ -72,6 +74,14 @@ func (own *allowance) getPacketInterval() time.Duration {
 	return min(getPaymentTime(packetCost, own.rate), maxPacketInterval)
 }
 
+// getRequestInterval returns the mean time between a leaf's packets of requests for rescues. It is 0 unless the allowance is scarce.
+func (own *allowance) getRequestInterval() time.Duration {
+	if !own.isScarce() {
+		return 0
+	}
+	return getPaymentTime(requestCost, own.rate)
+}
+
 // getStatusInterval returns the time between the answers of a primary whose wire.Status does not change. It depends only on the
 // floor, so a loss of credit needs no change of it.
 func (own *allowance) getStatusInterval() time.Duration {
@@ -104,5 +114,5 @@ func (attendee *Attendee) updateAllowance() {
 	if own.isSteady = own.rate != 0 && current == manifest.SteadyAllowance && current == signed; own.isScarce() {
 		own.scarceTime = attendee.now
 	}
-	attendee.mesh.SetServerLimits(own.isScarce(), own.getDeferral(trainCost))
+	attendee.mesh.SetServerLimits(own.isScarce(), own.getDeferral(trainCost), own.getRequestInterval())
 }

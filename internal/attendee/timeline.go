@@ -48,6 +48,10 @@ func (attendee *Attendee) addClockSample(status wire.Status) {
 	if previousID != status.ClockID && attendee.outage.isActive() {
 		attendee.skipEarlierManifests()
 	}
+	if status.Allowance.GetRate() < wire.ScarceAllowanceRate {
+		connection.lastRoundTrip = 0 // The cell may be short of processor time, so the queue may be its own and not the uplink's.
+		return
+	}
 	roundTrip := attendee.now.Sub(status.PingTime)
 	attendee.mesh.NoteServerQueue(min(roundTrip, connection.lastRoundTrip) - connection.clock.GetMinRoundTrip())
 	connection.lastRoundTrip = roundTrip

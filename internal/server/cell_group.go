@@ -55,6 +55,7 @@ func (server *Server) addCellGroup(now clock.Instant, config Config, region int,
 				server.ingestMailbox.Post(func(now clock.Instant) { server.Ingest.RequestKeyFrameForCell(now, stream) })
 			},
 			CertificateBytes: config.CertificateBytes, Pool: group.pool, NoteStreamSession: group.takeOverHandshakes,
+			HasInputBacklog: func() bool { return hasInputBacklog(cellEnvs) },
 			PublishUsage: func(usage egress.Usage, published egress.PublishedRates) {
 				server.ingestMailbox.Post(func(now clock.Instant) { server.Ingest.HandleCellUsage(now, firstShard+shard, usage, published) })
 			},
@@ -99,4 +100,14 @@ func (group *cellGroup) publishAssignments(table *assignment.Table, isStandby bo
 		}
 		group.publishHealth(group.health)
 	}
+}
+
+// hasInputBacklog reports whether node.Environment.HasInputBacklog is true for any of cellEnvs.
+func hasInputBacklog(cellEnvs []node.Environment) bool {
+	for index := range cellEnvs {
+		if hasBacklog := cellEnvs[index].HasInputBacklog; hasBacklog != nil && hasBacklog() {
+			return true
+		}
+	}
+	return false
 }

@@ -89,6 +89,7 @@ func (manifests *manifestRepairer) rescueManifests(start, end clock.Instant) {
 	if manifests.signer != manifests.suppliers.server.serverIndex {
 		start, end = start.Add(-signerMargin), end.Add(signerMargin)
 	}
+	manifests.suppliers.takeRequestToken(stripe.Base)
 	manifests.suppliers.server.addRequest(manifests.now, stripe.Manifests)
 	peerlink.Send(manifests.sender, &manifests.suppliers.server.Link, wire.ManifestRequest{Start: start, End: end, Languages: manifests.languages.getNeeded()})
 }

@@ -192,7 +192,7 @@ func (chunks *chunkRepairer) requestChunk(missing *missingChunk, entry *store.En
 	if chunks.isAheadOfStream(entry, index) || chunks.table.isStartingOnLAN(index) {
 		return chunks.now
 	}
-	if chunks.coverChunk(missing, entry) {
+	if chunks.suppliers.takeRequestToken(index); chunks.coverChunk(missing, entry) {
 		return missing.nextAttempt
 	}
 	if !chunks.downlink.reserveRepair(chunks.downlink.getChunkBytes(index)) {

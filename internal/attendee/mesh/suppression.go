@@ -10,7 +10,9 @@ import (
 // SetServerLimits tells whether the allowance is below wire.ScarceAllowanceRate, and by how much to defer a packet train that the cell
 // has not requested. With isScarce, measurements of the uplink are brief, no lease precedes a dial, and only the root of a
 // subtree requests what all of the subtree lacks.
-func (mesh *Mesh) SetServerLimits(isScarce bool, trainDeferral time.Duration) {
+// A leaf sends a packet of requests for audio, and one for video, in each requestInterval on average. 0 is no limit.
+func (mesh *Mesh) SetServerLimits(isScarce bool, trainDeferral, requestInterval time.Duration) {
+	mesh.suppliers.requestInterval = requestInterval
 	mesh.isAllowanceScarce, mesh.uplink.prober.IsBrief, mesh.trainDeferral = isScarce, isScarce, trainDeferral
 }
 

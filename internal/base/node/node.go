@@ -76,6 +76,9 @@ type Mailbox interface {
 	Post(task func(now clock.Instant))
 }
 
+// MaxBatchDuration is the time after which a machine that has not polled again counts as behind its input.
+const MaxBatchDuration = 10 * time.Millisecond
+
 // Environment is everything that a driver supplies to one machine.
 type Environment struct {
 	Network Network
@@ -96,6 +99,9 @@ type Environment struct {
 	// GetBusyTime returns the total time that the machine's calls and their I/O have taken, including waits for a processor.
 	// It is nil if they take none, and must not be called from the machine's constructor.
 	GetBusyTime func() time.Duration
+	// HasInputBacklog reports whether received packets may be waiting for the machine: its last poll was full, or its present batch of
+	// calls has lasted for MaxBatchDuration. It is safe for concurrent use, and nil if packets never wait.
+	HasInputBacklog func() bool
 	// BootID is equal in the processes of one computer whose clocks have the same origin. It is 0 if the driver cannot tell.
 	BootID uint64
 	// TakeStreamOverhead returns the wire bytes that TCP has sent to a stream endpoint on its own since the last call:

@@ -120,20 +120,22 @@ func NewEnvironment(network node.Network, mailbox node.Mailbox, logger *slog.Log
 	}
 	var readClock func() clock.Instant
 	var getBusyTime func() time.Duration
+	var hasInputBacklog func() bool
 	if loop, isLoop := mailbox.(*Loop); isLoop {
-		readClock, getBusyTime = loop.readClock, loop.getBusyTime
+		readClock, getBusyTime, hasInputBacklog = loop.readClock, loop.getBusyTime, loop.hasInputBacklog
 	}
 	return node.Environment{
-		ReadClock:   readClock,
-		GetBusyTime: getBusyTime,
-		Network:     network,
-		Mailbox:     mailbox,
-		Suite:       suite.Standard{},
-		Entropy:     cryptorand.Reader,
-		Random:      rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-		GetWallTime: time.Now,
-		RetainBytes: bytes.Clone,
-		Logger:      logger,
+		ReadClock:       readClock,
+		GetBusyTime:     getBusyTime,
+		HasInputBacklog: hasInputBacklog,
+		Network:         network,
+		Mailbox:         mailbox,
+		Suite:           suite.Standard{},
+		Entropy:         cryptorand.Reader,
+		Random:          rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		GetWallTime:     time.Now,
+		RetainBytes:     bytes.Clone,
+		Logger:          logger,
 	}
 }
 

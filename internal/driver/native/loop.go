@@ -37,6 +37,8 @@ type Loop struct {
 	stopOnce  sync.Once
 	// polling is nil for a loop that every event wakes.
 	polling atomic.Pointer[polling]
+	// batchStart is the result of getUptime at the start of the present batch of calls, and 0 between two batches.
+	batchStart atomic.Int64
 
 	// machineMutex is held during every call into the machine, and guards the next fields.
 	machineMutex  sync.Mutex
@@ -44,9 +46,8 @@ type Loop struct {
 	now           clock.Instant
 	timerDeadline clock.Instant
 	// busyTime is the duration of all batches of calls before the one that began at batchStart.
-	busyTime   time.Duration
-	batchStart time.Time
-	load       loadMeter
+	busyTime time.Duration
+	load     loadMeter
 
 	taskMutex sync.Mutex
 	tasks     []func(now clock.Instant)
@@ -191,7 +192,7 @@ func (loop *Loop) beginBatch() bool {
 		loop.machineMutex.Unlock()
 		return false
 	}
-	loop.batchStart = time.Now()
+	loop.batchStart.Store(int64(getUptime()))
 	if state := loop.polling.Load(); state != nil {
 		reading := loop.pollSocket(state)
 		loop.now = max(loop.now, reading)
@@ -216,11 +217,14 @@ func (loop *Loop) endBatch() {
 		loop.setDeadline(deadline)
 	}
 	loop.busyTime = loop.getBusyTime()
+	loop.batchStart.Store(0)
 	loop.machineMutex.Unlock()
 }
 
 // getBusyTime is node.Environment.GetBusyTime.
-func (loop *Loop) getBusyTime() time.Duration { return loop.busyTime + time.Since(loop.batchStart) }
+func (loop *Loop) getBusyTime() time.Duration {
+	return loop.busyTime + getUptime() - time.Duration(loop.batchStart.Load())
+}
 
 func (loop *Loop) setDeadline(deadline clock.Instant) {
 	if deadline > loop.now && deadline != clock.Never {

@@ -20,9 +20,9 @@ const idleDelay, maxIdleSleep = 5 * time.Second, 25 * time.Millisecond
 
 // polledReceiver is a socket's input that wakes no thread.
 type polledReceiver interface {
-	// receiveBatch passes waiting packets, if there are any, to handlePackets. hasMore is false if it has
-	// emptied the socket.
-	receiveBatch(handlePackets func(packets []Packet)) (hasMore bool)
+	// receiveBatch passes waiting packets, if there are any, to handlePackets. It first calls noteFull if that may not
+	// empty the socket.
+	receiveBatch(noteFull func(), handlePackets func(packets []Packet))
 	// sleepUntilPoll blocks one goroutine, which keeps its processor, for at most duration.
 	sleepUntilPoll(duration time.Duration)
 	// interruptSleep ends the current or next sleepUntilPoll. It is safe for concurrent use.
@@ -39,12 +39,15 @@ type polling struct {
 	lastPacket, deadline atomic.Int64
 	// boundDeliverPackets is the method value of deliverPolledPackets, which would be allocated on each use.
 	boundDeliverPackets func(packets []Packet)
+	// noteFull sets hasMore.
+	noteFull func()
 }
 
 // startPolling is Start for a loop that wakes once in each interval, however many packets arrive.
 func (loop *Loop) startPolling(machine node.Machine, receiver polledReceiver, interval time.Duration) {
 	loop.attachMachine(machine)
 	state := &polling{receiver: receiver, interval: interval, boundDeliverPackets: loop.deliverPolledPackets}
+	state.noteFull = func() { state.hasMore.Store(true) }
 	loop.polling.Store(state)
 	addProcessors(1) // The other goroutines keep as many as they had.
 	go func() {
@@ -69,11 +72,20 @@ func (state *polling) getSleepDuration(now clock.Instant) time.Duration {
 
 // pollSocket runs before every batch of calls. It returns the time up to which the machine has its packets.
 func (loop *Loop) pollSocket(state *polling) clock.Instant {
-	hasMore := state.receiver.receiveBatch(state.boundDeliverPackets)
-	if state.hasMore.Store(hasMore); hasMore {
+	state.hasMore.Store(false)
+	if state.receiver.receiveBatch(state.noteFull, state.boundDeliverPackets); state.hasMore.Load() {
 		return loop.readClock().Add(-maxAgeIntervalCount * state.interval)
 	}
 	return loop.readClock()
+}
+
+// hasInputBacklog is node.Environment.HasInputBacklog.
+func (loop *Loop) hasInputBacklog() bool {
+	if state := loop.polling.Load(); state != nil && state.hasMore.Load() {
+		return true
+	}
+	startTime := time.Duration(loop.batchStart.Load())
+	return startTime != 0 && getUptime()-startTime >= node.MaxBatchDuration
 }
 
 // deliverPolledPackets dates each packet by its arrival, from which machines measure delays and rates.

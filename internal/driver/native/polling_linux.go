@@ -37,14 +37,16 @@ func (batch *batchIO) enablePolling() polledReceiver {
 	return &futexReceiver{batchReceiver: batch.batchReceiver}
 }
 
-func (receiver *futexReceiver) receiveBatch(handlePackets func(packets []Packet)) (hasMore bool) {
+func (receiver *futexReceiver) receiveBatch(noteFull func(), handlePackets func(packets []Packet)) {
 	batch := receiver.readBatch()
 	if batch == nil {
-		return false
+		return
 	}
 	defer receiveBatches.putValue(batch)
+	if batch.messageCount == receiveMessageCount {
+		noteFull()
+	}
 	handlePackets(batch.packets)
-	return batch.messageCount == receiveMessageCount
 }
 
 // sleepUntilPoll bypasses the scheduler, so its end wakes this thread alone. The signal with which the

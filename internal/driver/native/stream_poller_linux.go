@@ -95,12 +95,17 @@ func (poller *streamPoller) removeConnection(connection *polledConn) {
 	delete(poller.connections, connection.descriptor.number)
 }
 
-func (poller *streamPoller) receiveBatch(handlePackets func(packets []Packet)) (hasMore bool) {
-	hasMore = poller.polledReceiver.receiveBatch(handlePackets)
+func (poller *streamPoller) receiveBatch(noteFull func(), handlePackets func(packets []Packet)) {
 	if _, count := poller.getConnection(0); count == 0 {
-		return hasMore
+		poller.polledReceiver.receiveBatch(noteFull, handlePackets)
+		return
 	}
-	events, now := poller.all.readEvents(), ReadClock()
+	events := poller.all.readEvents()
+	if len(events) == streamEventCount {
+		noteFull()
+	}
+	poller.polledReceiver.receiveBatch(noteFull, handlePackets)
+	now := ReadClock()
 	for _, event := range events {
 		if connection, _ := poller.getConnection(event.Fd); connection != nil {
 			if event.Events&unix.EPOLLOUT != 0 {
@@ -112,7 +117,6 @@ func (poller *streamPoller) receiveBatch(handlePackets func(packets []Packet)) (
 	if now >= poller.nextSweep && len(events) < streamEventCount {
 		poller.sweepConnections(now)
 	}
-	return hasMore || len(events) == streamEventCount
 }
 
 func (poller *streamPoller) readConnection(now clock.Instant, connection *polledConn, handlePackets func(packets []Packet)) {

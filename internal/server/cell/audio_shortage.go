@@ -40,8 +40,7 @@ func (rescuer *rescuer) backfillRefusedLeases() {
 	oldest := rescuer.region.ToRegionTime(rescuer.now).Add(-rescuer.config.Settings.Playout.Delay)
 	rescuer.refusedLeases = slices.DeleteFunc(rescuer.refusedLeases, func(lease refusedLease) bool {
 		attendee := lease.client
-		isRemoved := attendee.isRevoked || rescuer.clients.byKey[attendee.link.Session.GetRemoteKey()] != attendee
-		if isRemoved || rescuer.now.Sub(lease.refusalTime) > maxBackfill || attendee.link.LastReceive < rescuer.resumeTime || rescuer.getUnsentBytes(attendee) >= rescuer.getStreamBytes(maxUnsentFrame) {
+		if !rescuer.isCurrentClient(attendee) || rescuer.now.Sub(lease.refusalTime) > maxBackfill || attendee.link.LastReceive < rescuer.resumeTime || rescuer.getUnsentBytes(attendee) >= rescuer.getStreamBytes(maxUnsentFrame) {
 			return true
 		}
 		for record := range rescuer.store.IterateRecords(max(lease.since, oldest), clock.Never) {

@@ -1,30 +1,96 @@
 package cell
 
 import (
+	"cmp"
 	"time"
 
 	"example.com/meshrelay/internal/base/clock"
+	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/protocol/wire"
 )
 
 const (
-	// A cell that has not been idle for maxBusyDuration has unread input, which may hold requests for audio. That is half of
-	// the time within which those precede video, and longer than the tick of the largest cell.
-	maxBusyDuration = 50 * time.Millisecond
-	// minIdleDuration exceeds the error of two readings of different clocks.
-	minIdleDuration = time.Millisecond
+	// Video outside the plan waits for at most maxVideoDeferral, after which its client would repeat the request. It is then refused.
+	maxVideoDeferral = 80 * time.Millisecond
+	// maxDeferredVideoCount holds two chunks for each member of the largest cell.
+	maxDeferredVideoCount = 4096
+	// backlogCheckInterval is the time between two checks of a backlog without other events.
+	backlogCheckInterval = 2 * time.Millisecond
 )
 
-// inputBacklog detects that a cell's processor has fallen behind its input.
-type inputBacklog struct {
-	// idleTime is the last sample that followed an idle processor, and busyTime the total of node.Environment.GetBusyTime then.
-	idleTime clock.Instant
-	busyTime time.Duration
+// deferredVideo is a chunk that is to be sent for cause, or the parity of group if that has keys.
+type deferredVideo struct {
+	client *client
+	key    media.ChunkKey
+	cause  wire.Cause
+	group  wire.ParityRequest
 }
 
-// addSample takes the total busyTime at now, and reports whether the processor has been busy for maxBusyDuration.
-func (backlog *inputBacklog) addSample(now clock.Instant, busyTime time.Duration) bool {
-	if now.Sub(backlog.idleTime)-(busyTime-backlog.busyTime) >= minIdleDuration {
-		backlog.idleTime, backlog.busyTime = now, busyTime
+// inputBacklog defers video outside the plan while a cell of the server has unread packets, which may be requests for audio.
+type inputBacklog struct {
+	// startTime is when the present backlog was first seen, or 0 without one.
+	startTime clock.Instant
+	// lastTime is when a backlog was last seen.
+	lastTime clock.Instant
+	deferred []deferredVideo
+}
+
+func (backlog *inputBacklog) updateState(now clock.Instant, isPresent bool) {
+	if !isPresent {
+		backlog.startTime = 0
+	} else {
+		backlog.startTime, backlog.lastTime = cmp.Or(backlog.startTime, now), now
 	}
-	return now.Sub(backlog.idleTime) >= maxBusyDuration
+}
+
+func (backlog *inputBacklog) isPresent() bool { return backlog.startTime != 0 }
+
+// isRefusingVideo reports whether the backlog has lasted for maxVideoDeferral, or has deferred maxDeferredVideoCount items.
+func (backlog *inputBacklog) isRefusingVideo(now clock.Instant) bool {
+	return backlog.isPresent() && (now.Sub(backlog.startTime) >= maxVideoDeferral || len(backlog.deferred) == maxDeferredVideoCount)
+}
+
+// deferVideo reports whether video now waits for takeDueVideo. Otherwise the caller decides on it at once.
+func (backlog *inputBacklog) deferVideo(now clock.Instant, video deferredVideo) bool {
+	if !backlog.isPresent() || backlog.isRefusingVideo(now) {
+		return false
+	}
+	backlog.deferred = append(backlog.deferred, video)
+	return true
+}
+
+// takeDueVideo returns all deferred video once the backlog has ended or has lasted for maxVideoDeferral.
+func (backlog *inputBacklog) takeDueVideo(now clock.Instant) (due []deferredVideo) {
+	if !backlog.isPresent() || now.Sub(backlog.startTime) >= maxVideoDeferral {
+		due, backlog.deferred = backlog.deferred, nil
+	}
+	return due
+}
+
+// getNextDeadline returns when to call updateState again.
+func (backlog *inputBacklog) getNextDeadline(now clock.Instant) clock.Instant {
+	if !backlog.isPresent() {
+		return clock.Never
+	}
+	return now.Add(backlogCheckInterval)
+}
+
+// isInputLate reports whether the present packet may have waited through a backlog or a freeze.
+func (shared *cellState) isInputLate() bool {
+	return shared.now.Sub(max(shared.backlog.lastTime, shared.resumeTime)) < maxVideoDeferral
+}
+
+// sendDeferredVideo decides on the result of takeDueVideo.
+func (feeder *feeder) sendDeferredVideo() {
+	for _, video := range feeder.backlog.takeDueVideo(feeder.now) {
+		switch attendee := video.client; {
+		case !feeder.isCurrentClient(attendee):
+		case video.group.KeyCount > 0:
+			feeder.rescuer.rescueGroup(attendee, video.group)
+		case video.cause != wire.LeaseCause:
+			feeder.rescuer.rescueChunk(attendee, video.key, video.cause)
+		default:
+			feeder.sendStoredChunk(attendee, video.key)
+		}
+	}
 }

@@ -21,6 +21,9 @@ type processor struct {
 	// busyTime is all work so far, which ends at busyUntil.
 	busyTime, busyUntil time.Duration
 	input               []queuedPacket
+	// The last poll was at pollTime, and had packetsPerPoll packets if isPollFull is true.
+	pollTime   time.Duration
+	isPollFull bool
 }
 
 type queuedPacket struct {
@@ -41,6 +44,12 @@ func (machine *machine) getBusyTime() time.Duration {
 	return machine.processor.busyTime - max(machine.processor.busyUntil-machine.shard.GetTime(), 0)
 }
 
+// hasInputBacklog is node.Environment.HasInputBacklog.
+func (machine *machine) hasInputBacklog() bool {
+	processor, now := machine.processor, machine.shard.GetTime()
+	return processor.isPollFull || now < processor.busyUntil && now-processor.pollTime >= node.MaxBatchDuration
+}
+
 // receiveQueuedPackets reports whether the processor was idle. If not, the machine wakes again when it is.
 func (machine *machine) receiveQueuedPackets(now time.Duration) bool {
 	processor := machine.processor
@@ -49,11 +58,12 @@ func (machine *machine) receiveQueuedPackets(now time.Duration) bool {
 		return false
 	}
 	count := min(len(processor.input), packetsPerPoll)
+	processor.pollTime, processor.isPollFull = now, count == packetsPerPoll
 	for _, packet := range processor.input[:count] {
 		processor.addWork(now, processor.ReceiveTime)
 		machine.handler.HandlePacket(machine.clock.ReadClock(now), packet.source, packet.data)
 	}
-	if processor.input = processor.input[count:]; len(processor.input) > 0 {
+	if processor.input = processor.input[count:]; processor.isPollFull {
 		machine.scheduleWake(processor.busyUntil)
 	}
 	return true

@@ -107,6 +107,9 @@ type Environment struct {
 	// TakeStreamOverhead returns the wire bytes that TCP has sent to a stream endpoint on its own since the last call:
 	// acknowledgments and retransmissions, without the handshake. Those of a nearly idle connection may count a second later. It is nil if the driver cannot tell.
 	TakeStreamOverhead func(destination Endpoint) int
+	// GetStreamQuietTime returns for how long TakeStreamOverhead and Network.GetUnsentBytes stay 0 for a stream endpoint unless the machine
+	// sends or receives a packet on it. It is nil if the driver cannot tell.
+	GetStreamQuietTime func(destination Endpoint) time.Duration
 	// GetStreamState returns the state of the connection to a stream endpoint. It is nil if the driver opens no connections.
 	GetStreamState func(destination Endpoint) StreamState
 	// RetainBytes returns an immutable copy of data. The simulator shares equal copies among nodes.

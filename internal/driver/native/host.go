@@ -83,6 +83,7 @@ func OpenHost(config HostConfig) (*Host, error) {
 	})
 	host.environment = NewEnvironment(host, host.Loop, config.Logger)
 	host.environment.TakeStreamOverhead, host.environment.GetStreamState = host.Streams.TakeOverhead, host.Streams.GetState
+	host.environment.GetStreamQuietTime = host.Streams.GetQuietTime
 	if config.ReadClock == nil {
 		host.environment.BootID = readBootID()
 	}

@@ -41,6 +41,19 @@ func (sampler *overheadSampler) takeDueSample(getTime func() time.Duration) bool
 	return true
 }
 
+// getQuietTime returns the time until takeDueSample can be true without a further transfer. It is at most maxSampleDelay, because a
+// caller does not see the transfers that carry no valid packet.
+func (sampler *overheadSampler) getQuietTime(getTime func() time.Duration) time.Duration {
+	switch byteCount := sampler.unsampledBytes.Load(); {
+	case byteCount == 0:
+		return maxSampleDelay
+	case byteCount >= sampledBytes || sampler.dueTime == 0:
+		return 0
+	default:
+		return max(sampler.dueTime-getTime(), 0)
+	}
+}
+
 // noteState schedules the next sample of a connection that may send more without a further transfer.
 func (sampler *overheadSampler) noteState(state deliveryState) {
 	switch state {

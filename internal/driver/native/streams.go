@@ -170,6 +170,15 @@ func (streams *Streams) TakeOverhead(destination node.Endpoint) int {
 	return 0
 }
 
+// GetQuietTime is node.Environment.GetStreamQuietTime.
+func (streams *Streams) GetQuietTime(destination node.Endpoint) time.Duration {
+	target := streams.getStream(destination.Address)
+	if target == nil || !target.isConnected.Load() || target.queuedBytes.Load() > 0 || target.socket.hasUnsentBytes.Load() {
+		return 0
+	}
+	return target.socket.sampler.getQuietTime(getUptime)
+}
+
 // GetState is node.Environment.GetStreamState.
 func (streams *Streams) GetState(destination node.Endpoint) node.StreamState {
 	if target := streams.getStream(destination.Address); target != nil {

@@ -3,6 +3,7 @@ package attendee
 import (
 	"time"
 
+	"example.com/meshrelay/internal/attendee/mesh"
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/protocol/deployment"
 	"example.com/meshrelay/internal/protocol/media/manifest"
@@ -114,5 +115,8 @@ func (attendee *Attendee) updateAllowance() {
 	if own.isSteady = own.rate != 0 && current == manifest.SteadyAllowance && current == signed; own.isScarce() {
 		own.scarceTime = attendee.now
 	}
-	attendee.mesh.SetServerLimits(own.isScarce(), own.getDeferral(trainCost), own.getRequestInterval())
+	attendee.mesh.SetServerLimits(mesh.ServerLimits{
+		IsScarce: own.isScarce(), IsExhausted: own.isScarce() && isSigner && signed <= manifest.ExhaustedAllowance,
+		TrainDeferral: own.getDeferral(trainCost), RequestInterval: own.getRequestInterval(),
+	})
 }

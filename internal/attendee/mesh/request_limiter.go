@@ -50,9 +50,9 @@ func (limiter *requestLimiter) addRequest(now clock.Instant, interval time.Durat
 // getRequestLimiter returns the limiter for the stripe at index, and its interval. Requests for video take no tokens from audio.
 func (suppliers *supplierSet) getRequestLimiter(index int) (limiter *requestLimiter, interval time.Duration) {
 	if index <= stripe.SecondBase {
-		return &suppliers.audioRequests, suppliers.requestInterval >> (requestShiftPerLevel * suppliers.consumers.getHeight(^stripe.Mask(0)))
+		return &suppliers.audioRequests, suppliers.serverLimits.RequestInterval >> (requestShiftPerLevel * suppliers.consumers.getHeight(^stripe.Mask(0)))
 	}
-	return &suppliers.videoRequests, suppliers.requestInterval >> (requestShiftPerLevel * suppliers.consumers.getHeight(stripe.GetMask(index)))
+	return &suppliers.videoRequests, suppliers.serverLimits.RequestInterval >> (requestShiftPerLevel * suppliers.consumers.getHeight(stripe.GetMask(index)))
 }
 
 func (suppliers *supplierSet) hasRequestToken(index int) bool {

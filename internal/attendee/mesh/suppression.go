@@ -7,13 +7,22 @@ import (
 	"example.com/meshrelay/internal/protocol/media/stripe"
 )
 
-// SetServerLimits tells whether the allowance is below wire.ScarceAllowanceRate, and by how much to defer a packet train that the cell
-// has not requested. With isScarce, measurements of the uplink are brief, no lease precedes a dial, and only the root of a
-// subtree requests what all of the subtree lacks.
-// A leaf sends a packet of requests for audio, and one for video, in each requestInterval on average. 0 is no limit.
-func (mesh *Mesh) SetServerLimits(isScarce bool, trainDeferral, requestInterval time.Duration) {
-	mesh.suppliers.requestInterval = requestInterval
-	mesh.isAllowanceScarce, mesh.uplink.prober.IsBrief, mesh.trainDeferral = isScarce, isScarce, trainDeferral
+// ServerLimits is what the allowance permits an attendee to send its server. The zero value has no limit.
+type ServerLimits struct {
+	// IsScarce is true below wire.ScarceAllowanceRate. Measurements of the uplink are then brief, no lease precedes a dial, and only the
+	// root of a subtree requests what all of the subtree lacks.
+	IsScarce bool
+	// IsExhausted is true if the allowance is also manifest.ExhaustedAllowance.
+	IsExhausted bool
+	// TrainDeferral delays a packet train that the cell has not requested.
+	TrainDeferral time.Duration
+	// RequestInterval is the mean time between a leaf's packets of requests for audio, and between those for video.
+	RequestInterval time.Duration
+}
+
+// SetServerLimits applies limits from the next event on.
+func (mesh *Mesh) SetServerLimits(limits ServerLimits) {
+	mesh.serverLimits, mesh.uplink.prober.IsBrief = limits, limits.IsScarce
 }
 
 // GetAllowance returns that of the newest manifest. hasManifests is false if the attendee is not meant to receive any.
@@ -42,5 +51,5 @@ func (table *stripeTable) isStarvationInherited(index int) bool {
 
 // isLeftToRoot reports whether the root of the subtree that lacks the stripe at index requests it for this attendee too.
 func (table *stripeTable) isLeftToRoot(index int) bool {
-	return table.isAllowanceScarce && table.isStarvationInherited(index)
+	return table.serverLimits.IsScarce && table.isStarvationInherited(index)
 }

@@ -30,9 +30,9 @@ type deferredVideo struct {
 type inputBacklog struct {
 	// startTime is when the present backlog was first seen, or 0 without one.
 	startTime clock.Instant
-	// lastTime is when a backlog was last seen.
-	lastTime clock.Instant
-	deferred []deferredVideo
+	// lastTime is when a backlog was last seen, and lastRefusal when isRefusingVideo was last true.
+	lastTime, lastRefusal clock.Instant
+	deferred              []deferredVideo
 }
 
 func (backlog *inputBacklog) updateState(now clock.Instant, isPresent bool) {
@@ -41,6 +41,13 @@ func (backlog *inputBacklog) updateState(now clock.Instant, isPresent bool) {
 	} else {
 		backlog.startTime, backlog.lastTime = cmp.Or(backlog.startTime, now), now
 	}
+	if backlog.isRefusingVideo(now) {
+		backlog.lastRefusal = now
+	}
+}
+
+func (backlog *inputBacklog) hasRefusedSince(start clock.Instant) bool {
+	return backlog.lastRefusal > max(start, 0)
 }
 
 func (backlog *inputBacklog) isPresent() bool { return backlog.startTime != 0 }

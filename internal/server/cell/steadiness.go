@@ -71,9 +71,13 @@ func (cell *Cell) advanceLedger() (deliveredRate float64, reportCount int) {
 }
 
 // getSignedAllowance returns the cell's part in manifest.Manifest.Allowance.
-func (shared *cellState) getSignedAllowance() manifest.Allowance {
-	if shared.steadiness.isSteady() {
+func (cell *Cell) getSignedAllowance() manifest.Allowance {
+	switch {
+	case cell.backlog.hasRefusedSince(cell.now.Add(-censusInterval)), cell.planner.funding.isAwaitingCredit() && cell.planner.wasInterrupted():
+		return manifest.ExhaustedAllowance
+	case cell.steadiness.isSteady():
 		return manifest.SteadyAllowance
+	default:
+		return min(cell.allowance.getAllowance(), manifest.SteadyAllowance-1)
 	}
-	return min(shared.allowance.getAllowance(), manifest.SteadyAllowance-1)
 }

@@ -77,7 +77,8 @@ func (machine *machine) HandleExpiry(now time.Duration) {
 		return
 	}
 	reading := machine.clock.ReadClock(now)
-	if machine.processor != nil && !machine.receiveQueuedPackets(now) {
+	if machine.processor != nil && now < machine.processor.busyUntil {
+		machine.scheduleWake(machine.processor.busyUntil)
 		return
 	}
 	if count := len(machine.tasks); count > 0 {
@@ -90,6 +91,9 @@ func (machine *machine) HandleExpiry(now time.Duration) {
 		remainingCount := copy(machine.tasks, machine.tasks[count:])
 		clear(machine.tasks[remainingCount:])
 		machine.tasks = machine.tasks[:remainingCount]
+	}
+	if machine.processor != nil {
+		machine.receiveQueuedPackets(now)
 	}
 	deadline := machine.handler.GetNextDeadline()
 	if deadline <= reading {

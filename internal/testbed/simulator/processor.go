@@ -7,7 +7,7 @@ import (
 	"example.com/meshrelay/internal/base/node"
 )
 
-// packetsPerPoll is how many packets a machine receives before its tasks and timer run, about as in the native driver.
+// packetsPerPoll is how many packets a machine receives before its timer and further tasks run, about as in the native driver.
 const packetsPerPoll = 512
 
 // PacketCost is the processor time of one packet.
@@ -50,13 +50,9 @@ func (machine *machine) hasInputBacklog() bool {
 	return processor.isPollFull || now < processor.busyUntil && now-processor.pollTime >= node.MaxBatchDuration
 }
 
-// receiveQueuedPackets reports whether the processor was idle. If not, the machine wakes again when it is.
-func (machine *machine) receiveQueuedPackets(now time.Duration) bool {
+// receiveQueuedPackets is one poll.
+func (machine *machine) receiveQueuedPackets(now time.Duration) {
 	processor := machine.processor
-	if now < processor.busyUntil {
-		machine.scheduleWake(processor.busyUntil)
-		return false
-	}
 	count := min(len(processor.input), packetsPerPoll)
 	processor.pollTime, processor.isPollFull = now, count == packetsPerPoll
 	for _, packet := range processor.input[:count] {
@@ -66,5 +62,4 @@ func (machine *machine) receiveQueuedPackets(now time.Duration) bool {
 	if processor.input = processor.input[count:]; processor.isPollFull {
 		machine.scheduleWake(processor.busyUntil)
 	}
-	return true
 }

@@ -13,6 +13,10 @@ type Allowance uint8
 // their reports; see wire.Report.IsSample.
 const SteadyAllowance Allowance = math.MaxUint8
 
+// ExhaustedAllowance says that the cell has no budget or no processor time for rescues. In a large audience, only the roots of
+// subtrees then request any, and only audio.
+const ExhaustedAllowance Allowance = 1
+
 // NewAllowance returns the highest Allowance of at most bytesPerSecond.
 func NewAllowance(bytesPerSecond float64) Allowance {
 	return Allowance(min(allowanceSteps*math.Log2(max(bytesPerSecond, 1)), math.MaxUint8))

@@ -19,20 +19,17 @@ const (
 type requestLimiter struct {
 	tokens      ratelimit.Limiter
 	lastRequest clock.Instant
-	// lastInterval is the cost of the last packet.
+	// lastInterval is the cost of one packet in tokens.
 	lastInterval time.Duration
 }
 
 func (limiter *requestLimiter) isOpen(now clock.Instant, interval time.Duration) bool {
-	if interval == 0 || now == limiter.lastRequest {
-		return true
-	}
-	limiter.rescale(now, interval)
-	return limiter.tokens.HasTokens(now, (requestBurstCount-1)*interval+1)
+	limiter.setInterval(now, interval)
+	return now == limiter.lastRequest || limiter.tokens.HasTokens(now, (requestBurstCount-1)*interval+1)
 }
 
-// rescale keeps the debt as a number of packets.
-func (limiter *requestLimiter) rescale(now clock.Instant, interval time.Duration) {
+// setInterval keeps the debt as a number of packets.
+func (limiter *requestLimiter) setInterval(now clock.Instant, interval time.Duration) {
 	if debt := clock.Instant(limiter.tokens).Sub(now); debt > 0 && interval != limiter.lastInterval {
 		limiter.tokens = ratelimit.Limiter(now.Add(time.Duration(float64(debt) * float64(interval) / float64(limiter.lastInterval))))
 	}
@@ -41,7 +38,7 @@ func (limiter *requestLimiter) rescale(now clock.Instant, interval time.Duration
 
 func (limiter *requestLimiter) addRequest(now clock.Instant, interval time.Duration) {
 	if now != limiter.lastRequest {
-		limiter.rescale(now, interval)
+		limiter.setInterval(now, interval)
 		limiter.tokens.DebitTokens(now, interval)
 		limiter.lastRequest = now
 	}

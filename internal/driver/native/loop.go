@@ -48,9 +48,13 @@ type Loop struct {
 	// busyTime is the duration of all batches of calls before the one that began at batchStart.
 	busyTime time.Duration
 	load     loadMeter
+	// yieldTime is the result of getUptime from which a poll yields to tasks again.
+	yieldTime time.Duration
 
 	taskMutex sync.Mutex
 	tasks     []func(now clock.Instant)
+	// pendingTaskCount counts the tasks that have been posted and have not run.
+	pendingTaskCount atomic.Int64
 }
 
 // NewLoop returns a loop that waits for Start, and that Stop releases. A nil readClock selects
@@ -109,6 +113,7 @@ func (loop *Loop) Post(task func(now clock.Instant)) {
 	if loop.isStopped() {
 		return
 	}
+	loop.pendingTaskCount.Add(1)
 	loop.taskMutex.Lock()
 	loop.tasks = append(loop.tasks, task)
 	loop.taskMutex.Unlock()
@@ -176,13 +181,26 @@ func (loop *Loop) runTasks(spare []func(now clock.Instant)) []func(now clock.Ins
 	loop.tasks = spare
 	loop.taskMutex.Unlock()
 	if loop.beginBatch() {
-		for _, task := range tasks {
-			task(loop.now)
+		if len(tasks) > 0 {
+			loop.callTasks(tasks)
 		}
 		loop.endBatch()
 	}
 	clear(tasks)
 	return tasks[:0]
+}
+
+// callTasks flushes the output of tasks at once, because an expired timer can take longer than they do.
+func (loop *Loop) callTasks(tasks []func(now clock.Instant)) {
+	startTime := getUptime()
+	for _, task := range tasks {
+		task(loop.now)
+	}
+	if loop.polling.Load() != nil {
+		loop.flush()
+	}
+	loop.pendingTaskCount.Add(-int64(len(tasks)))
+	loop.yieldTime = 2*getUptime() - startTime
 }
 
 // beginBatch enters the machine's context and advances now. If it returns true, endBatch must follow.

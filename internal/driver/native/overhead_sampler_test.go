@@ -37,3 +37,27 @@ func TestOverheadIsSampledByActivity(t *testing.T) {
 		}
 	}
 }
+
+func TestQuietTimeEndsWhenASampleIsDue(t *testing.T) {
+	var sampler overheadSampler
+	for _, step := range []struct {
+		transferBytes      int
+		now, expectedQuiet time.Duration
+	}{
+		{0, time.Second, maxSampleDelay}, {100, 2 * time.Second, maxSampleDelay}, {100, 2*time.Second + maxSampleDelay/4, maxSampleDelay * 3 / 4},
+		{0, 2*time.Second + maxSampleDelay, maxSampleDelay},
+	} {
+		getTime := func() time.Duration { return step.now }
+		if step.transferBytes > 0 {
+			sampler.noteTransfer(step.transferBytes)
+		}
+		sampler.takeDueSample(getTime)
+		if quietTime := sampler.getQuietTime(getTime); quietTime != step.expectedQuiet {
+			t.Errorf("the quiet time at %v is %v, expected %v", step.now, quietTime, step.expectedQuiet)
+		}
+	}
+	sampler.noteState(deliveryDelayed)
+	if quietTime := sampler.getQuietTime(getUptime); quietTime != 0 {
+		t.Errorf("the quiet time is %v during a retransmission, expected 0", quietTime)
+	}
+}

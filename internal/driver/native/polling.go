@@ -18,11 +18,19 @@ const maxAgeIntervalCount = 2
 // of a server have no attendees, and polling one costs 3% of a core.
 const idleDelay, maxIdleSleep = 5 * time.Second, 25 * time.Millisecond
 
+// poll is the receiving side of polledReceiver.receiveBatch.
+type poll struct {
+	handlePackets func(packets []Packet)
+	// isFull is set, before the first packet if possible, by a poll that may leave packets unread.
+	isFull atomic.Bool
+	// shouldYield reports whether a posted task should run before further packets.
+	shouldYield func() bool
+}
+
 // polledReceiver is a socket's input that wakes no thread.
 type polledReceiver interface {
-	// receiveBatch passes waiting packets, if there are any, to handlePackets. It first calls noteFull if that may not
-	// empty the socket.
-	receiveBatch(noteFull func(), handlePackets func(packets []Packet))
+	// receiveBatch passes waiting packets, if there are any, to current.
+	receiveBatch(current *poll)
 	// sleepUntilPoll blocks one goroutine, which keeps its processor, for at most duration.
 	sleepUntilPoll(duration time.Duration)
 	// interruptSleep ends the current or next sleepUntilPoll. It is safe for concurrent use.
@@ -33,28 +41,22 @@ type polledReceiver interface {
 type polling struct {
 	receiver polledReceiver
 	interval time.Duration
-	// hasMore tells that the last poll left packets in the socket.
-	hasMore atomic.Bool
+	poll
 	// lastPacket is the clock.Instant of the last packet from the socket, and deadline that of the machine's next timer.
 	lastPacket, deadline atomic.Int64
-	// boundDeliverPackets is the method value of deliverPolledPackets, which would be allocated on each use.
-	boundDeliverPackets func(packets []Packet)
-	// noteFull sets hasMore.
-	noteFull func()
 }
 
 // startPolling is Start for a loop that wakes once in each interval, however many packets arrive.
 func (loop *Loop) startPolling(machine node.Machine, receiver polledReceiver, interval time.Duration) {
 	loop.attachMachine(machine)
-	state := &polling{receiver: receiver, interval: interval, boundDeliverPackets: loop.deliverPolledPackets}
-	state.noteFull = func() { state.hasMore.Store(true) }
+	state := &polling{receiver: receiver, interval: interval, poll: poll{handlePackets: loop.deliverPolledPackets, shouldYield: loop.shouldYield}}
 	loop.polling.Store(state)
 	addProcessors(1) // The other goroutines keep as many as they had.
 	go func() {
 		defer addProcessors(-1)
 		var spare []func(now clock.Instant)
 		for !loop.isStopped() {
-			if spare = loop.runTasks(spare); !state.hasMore.Load() {
+			if spare = loop.runTasks(spare); !state.isFull.Load() {
 				receiver.sleepUntilPoll(state.getSleepDuration(loop.readClock()))
 			}
 		}
@@ -72,16 +74,21 @@ func (state *polling) getSleepDuration(now clock.Instant) time.Duration {
 
 // pollSocket runs before every batch of calls. It returns the time up to which the machine has its packets.
 func (loop *Loop) pollSocket(state *polling) clock.Instant {
-	state.hasMore.Store(false)
-	if state.receiver.receiveBatch(state.noteFull, state.boundDeliverPackets); state.hasMore.Load() {
+	state.isFull.Store(false)
+	if state.receiver.receiveBatch(&state.poll); state.isFull.Load() {
 		return loop.readClock().Add(-maxAgeIntervalCount * state.interval)
 	}
 	return loop.readClock()
 }
 
+// shouldYield is poll.shouldYield. After a batch of tasks the input has as much time as they took, so that they cannot starve it.
+func (loop *Loop) shouldYield() bool {
+	return loop.pendingTaskCount.Load() > 0 && getUptime() >= loop.yieldTime
+}
+
 // hasInputBacklog is node.Environment.HasInputBacklog.
 func (loop *Loop) hasInputBacklog() bool {
-	if state := loop.polling.Load(); state != nil && state.hasMore.Load() {
+	if state := loop.polling.Load(); state != nil && state.isFull.Load() {
 		return true
 	}
 	startTime := time.Duration(loop.batchStart.Load())

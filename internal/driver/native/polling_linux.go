@@ -37,16 +37,16 @@ func (batch *batchIO) enablePolling() polledReceiver {
 	return &futexReceiver{batchReceiver: batch.batchReceiver}
 }
 
-func (receiver *futexReceiver) receiveBatch(noteFull func(), handlePackets func(packets []Packet)) {
+func (receiver *futexReceiver) receiveBatch(current *poll) {
 	batch := receiver.readBatch()
 	if batch == nil {
 		return
 	}
 	defer receiveBatches.putValue(batch)
 	if batch.messageCount == receiveMessageCount {
-		noteFull()
+		current.isFull.Store(true)
 	}
-	handlePackets(batch.packets)
+	current.handlePackets(batch.packets)
 }
 
 // sleepUntilPoll bypasses the scheduler, so its end wakes this thread alone. The signal with which the

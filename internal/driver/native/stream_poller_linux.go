@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// streamEventCount bounds the connections of one poll, and with it how long they keep media waiting.
-	streamEventCount = 256
+	// A poll reads up to streamEventCount connections. After minPolledStreamCount it yields to a posted task, such as the seeds' media.
+	streamEventCount, minPolledStreamCount = 256, 32
 	// A connection that sends a packet of timedBytes may be sending packet trains, and TCP keeps only the last arrival time. So its
 	// data wakes the loop for timedDuration.
 	timedBytes    = 1000
@@ -95,23 +95,24 @@ func (poller *streamPoller) removeConnection(connection *polledConn) {
 	delete(poller.connections, connection.descriptor.number)
 }
 
-func (poller *streamPoller) receiveBatch(noteFull func(), handlePackets func(packets []Packet)) {
-	if _, count := poller.getConnection(0); count == 0 {
-		poller.polledReceiver.receiveBatch(noteFull, handlePackets)
-		return
+func (poller *streamPoller) receiveBatch(current *poll) {
+	var events []unix.EpollEvent
+	if _, count := poller.getConnection(0); count > 0 {
+		events = poller.all.readEvents()
 	}
-	events := poller.all.readEvents()
-	if len(events) == streamEventCount {
-		noteFull()
-	}
-	poller.polledReceiver.receiveBatch(noteFull, handlePackets)
+	current.isFull.Store(len(events) == streamEventCount)
+	poller.polledReceiver.receiveBatch(current)
 	now := ReadClock()
-	for _, event := range events {
+	for index, event := range events {
+		if index >= minPolledStreamCount && current.shouldYield() {
+			current.isFull.Store(true) // The other connections stay ready for a later poll.
+			return
+		}
 		if connection, _ := poller.getConnection(event.Fd); connection != nil {
 			if event.Events&unix.EPOLLOUT != 0 {
 				connection.resumeWriter()
 			}
-			poller.readConnection(now, connection, handlePackets)
+			poller.readConnection(now, connection, current.handlePackets)
 		}
 	}
 	if now >= poller.nextSweep && len(events) < streamEventCount {

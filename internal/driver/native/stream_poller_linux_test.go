@@ -144,3 +144,36 @@ func TestPolledStreamDatesAPacketByItsArrival(t *testing.T) {
 		return sendTime <= arrival && arrival < releaseTime
 	})
 }
+
+// With a poll interval of 1000 hours, only Post and Call cause polls.
+func TestPollYieldsToAPostedTaskAndReportsTheBacklog(t *testing.T) {
+	const clientCount = 48
+	server := startPolledServer(t, 1000*time.Hour, newTLSServer)
+	var clients []*testHost
+	for range clientCount {
+		client, _ := server.connectPolledClient(t)
+		clients = append(clients, client)
+	}
+	hasInputBacklog := server.GetEnvironment().HasInputBacklog
+	testutil.WaitUntil(t, "a task precedes some packets, and sees the backlog", func() bool {
+		for _, client := range clients {
+			client.sendPackets(server.endpoint, []byte{7})
+		}
+		hasYielded := make(chan bool, 1)
+		server.Post(func(clock.Instant) { hasYielded <- len(server.received) < clientCount && hasInputBacklog() })
+		result := <-hasYielded
+		testutil.WaitUntil(t, "the polls read all packets", func() bool { return server.Call(func(clock.Instant) {}) && len(server.received) == clientCount })
+		for range clientCount {
+			server.expectPackets(t, []byte{7})
+		}
+		return result
+	})
+	testutil.WaitUntil(t, "the backlog ends", func() bool { return !hasInputBacklog() })
+}
+
+func TestLongBatchCountsAsInputBacklog(t *testing.T) {
+	server := startPolledServer(t, 1000*time.Hour, newTLSServer)
+	server.Call(func(clock.Instant) {
+		testutil.WaitUntil(t, "the batch counts as a backlog", server.GetEnvironment().HasInputBacklog)
+	})
+}

@@ -155,9 +155,9 @@ func (capacity *Capacity) decideGroup(group []Copy, precedingRate float64, rates
 		budget = &capacity.Send
 	}
 	// An earning group may be larger than the whole limit, and without it the cell would never have credit. So it only has to
-	// begin in the first half.
+	// begin in the first quarter. A later one would exhaust the headroom before the preceding groups have earned.
 	limit := budget.getClassLimit(class, rates)
-	isPaused := capacity.CanPause && !isPlaying && precedingRate+rate > limit && (class != EarningClass || precedingRate >= limit/2)
+	isPaused := capacity.CanPause && !isPlaying && precedingRate+rate > limit && (class != EarningClass || precedingRate >= limit/4)
 	for index := range group {
 		switch own := &group[index]; {
 		case own.State == Evicted:

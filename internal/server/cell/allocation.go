@@ -123,7 +123,18 @@ func (loop *allocationLoop) isKeyFrameUseful() bool {
 		return loop.sumUndecodableDelivery(1) > undecodableShare*planner.deliveredRate
 	}
 	isAdmitting := loop.tracker.HasBacklog() && !planner.wasInterrupted() && !loop.tracker.IsRecovering()
-	return !isAdmitting && loop.sumUndecodableDelivery(allocator.EarningWeight) > planner.deliveredRate/2
+	// A key frame costs every copy that already plays, whose delivery may not have been reported yet.
+	return !isAdmitting && loop.sumUndecodableDelivery(allocator.EarningWeight) > max(planner.deliveredRate, loop.sumPlayingDelivery())/2
+}
+
+// sumPlayingDelivery returns the bytes per second that the copies with allocator.Copy.IsPlaying deliver.
+func (loop *allocationLoop) sumPlayingDelivery() (rate float64) {
+	for index := range loop.copies {
+		if own := &loop.copies[index]; own.IsPlaying {
+			rate += float64(own.Weight) * own.Rate
+		}
+	}
+	return rate
 }
 
 // sumUndecodableDelivery returns the bytes per second that the paid copies with at least minWeight players would deliver from the next key frame on.

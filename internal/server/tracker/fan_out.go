@@ -67,12 +67,17 @@ func (placement *placement) isReplaceableSeed(own *node) bool {
 	return placement.getSpareFanOut(own) >= max(minFanOutGain*fanOut, int(own.weight))
 }
 
-// findLowestDelay returns the member with the least access delay among a sample of those with minSpare bytes per second, of which
-// the pool's first is one. With a small fan-out, the delay of a hop decides how many members one seed reaches within the lag target.
-func (pool *relayPool) findLowestDelay(minSpare int) *Member {
-	best := (*pool)[0]
+// findLowestDelay returns the member with the least access delay among a sample of those that add as much fan-out to owner as the
+// first of pool. At equal fan-out, the delay of a hop decides how many members one seed reaches within the lag target.
+func (capacity *uploadCapacity) findLowestDelay(pool *relayPool, owner *tree) *Member {
+	getAddedFanOut := func(member *Member) int {
+		own := &member.nodes[owner.index]
+		return capacity.getFanOut(member, owner, own.getAvailableRate()) - int(own.quota)
+	}
+	best := pool.getStrongest()
+	minFanOut := max(getAddedFanOut(best), 1)
 	for _, member := range (*pool)[:min(len(*pool), sampleCount)] {
-		if member.spare >= minSpare && member.accessDelay < best.accessDelay {
+		if member.accessDelay < best.accessDelay && getAddedFanOut(member) >= minFanOut {
 			best = member
 		}
 	}

@@ -13,6 +13,8 @@ const (
 	minCost   = 4_000
 	// calibrationSeconds of media fill the meter's window. Its rates then replace the initial costs.
 	calibrationSeconds = 5
+	// Requested key frames raise the rate of the meter's window by a factor of up to maxKeyFrameInflation.
+	maxKeyFrameInflation = 1.5
 )
 
 // getInitialCost returns the wire rate of the stripe at index until media is measured. Headers add a fifteenth to the payload
@@ -30,11 +32,14 @@ func getInitialCost(index int, layout stripe.Layout, speaker settings.Speaker) i
 	}
 }
 
+// updateCosts follows a rise only as far as the previous window shows it too, or key frames cannot explain it. Cells request those
+// when they regain credit, and a cost that included them would take children from every full relay in all regions.
 func (topology *topology) updateCosts(meter *stripe.Meter) {
 	topology.measuredSeconds++
 	for index := range topology.trees {
 		owner := &topology.trees[index]
-		measured := meter.GetRate(stripe.GetMask(index))
+		measured, previous := meter.GetRate(stripe.GetMask(index)), &owner.measuredRates[topology.measuredSeconds%stripe.MeterSeconds]
+		measured, *previous = min(measured, max(*previous, owner.cost, int(float64(measured)/maxKeyFrameInflation))), measured
 		switch {
 		case topology.measuredSeconds == calibrationSeconds:
 			owner.cost = max(measured, minCost)

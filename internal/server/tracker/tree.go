@@ -73,6 +73,8 @@ type tree struct {
 	class stripe.Level
 	// cost is the wire rate of one copy in bytes per second.
 	cost int
+	// measuredRates holds the meter's rate at each of the last seconds, indexed by topology.measuredSeconds modulo its length.
+	measuredRates [stripe.MeterSeconds]int
 	// root is the server.
 	root node
 	sets nodeSets

@@ -1,12 +1,12 @@
 package stripe
 
-// meterSeconds is the averaging window. It spans two key frame intervals, so key frames cause no ripple.
-const meterSeconds = 4
+// MeterSeconds is the averaging window. It spans two key frame intervals, so key frames cause no ripple.
+const MeterSeconds = 4
 
 // Meter measures the byte rate of each stripe. The zero value is ready for use.
 type Meter struct {
 	current [MaxCount]int32
-	history [meterSeconds][MaxCount]int32
+	history [MeterSeconds][MaxCount]int32
 	seconds int
 }
 
@@ -19,7 +19,7 @@ func (meter *Meter) AddBytes(stripes Mask, byteCount int) {
 
 // CloseSecond ends the current interval. The owner calls it once a second.
 func (meter *Meter) CloseSecond() {
-	meter.history[meter.seconds%meterSeconds], meter.current = meter.current, [MaxCount]int32{}
+	meter.history[meter.seconds%MeterSeconds], meter.current = meter.current, [MaxCount]int32{}
 	meter.seconds++
 }
 
@@ -31,5 +31,5 @@ func (meter *Meter) GetRate(stripes Mask) int {
 			total += int(meter.history[second][index])
 		}
 	}
-	return total / max(1, min(meter.seconds, meterSeconds))
+	return total / max(1, min(meter.seconds, MeterSeconds))
 }

@@ -50,7 +50,9 @@ func (planner *loadPlanner) superviseLoad() {
 	if planner.gate.isShort() || planner.budget.IsAwaitingReturns() {
 		joinBytes = 0
 	}
-	planner.tracker.SetJoinBytes(joinBytes)
+	if planner.tracker.SetJoinBytes(joinBytes); planner.budget.GetIdleShare() == 0 {
+		planner.gate.lastSaturation = planner.now
+	}
 	state.expectedRates[planner.tickCount%len(state.expectedRates)] = planner.allocation.decodableShare * min(planner.getExpectedDelivery(planner.meter.GetRate),
 		float64(planner.tracker.GetMemberCount())*planner.ledger.GetPublishedRate(stripe.FullLevel))
 }

@@ -215,6 +215,28 @@ func TestGroupsOfAFailedServerGoToTheirBackupsAndReturn(t *testing.T) {
 	}
 }
 
+func TestReturningGroupHasItsNextPrimaryAsBackupBeforeItMoves(t *testing.T) {
+	region := newTestRegion(t, 3, 6)
+	region.setAudience(10_000)
+	region.runFor(5 * time.Second)
+	region.servers[1].isDraining = true
+	region.runFor(5 * time.Second)
+	region.servers[1].isDraining = false
+	var tables []*assignment.Table
+	for range 20 {
+		region.runFor(time.Second)
+		tables = append(tables, region.followed)
+	}
+	for second := 2; second < len(tables); second++ {
+		for index, group := range tables[second].Groups {
+			if earlier := tables[second-2].Groups[index]; group.Primary != earlier.Primary && group.Primary != earlier.Backup {
+				t.Errorf("group %d is at %v in second %d, expected one of its cells 2 s earlier, %+v", index, group.Primary, second, earlier)
+			}
+		}
+	}
+	region.checkGroupCounts(2, 2, 2)
+}
+
 func TestServerThatKeptItsAttendeesInAnIsolationDoesNotTakeTheOthers(t *testing.T) {
 	region := newTestRegion(t, 3, 6)
 	region.setAudience(10_000)

@@ -30,6 +30,9 @@ type planner struct {
 	partnerFloorUse float64
 	// changeTime is when the table last changed, and smallSince since when the audience has allowed a merge, or 0.
 	changeTime, smallSince clock.Instant
+	// balancedTable is nil, or the table that improveBalance has left unchanged for balancedServers.
+	balancedTable   *Table
+	balancedServers []announcement
 }
 
 // planTable returns the successor of previous, which may be nil. At least one of servers is available.
@@ -50,10 +53,20 @@ func (planner *planner) planTable(now clock.Instant, previous *Table, servers []
 	plan.replaceUnavailableCells()
 	plan.resizeGroups(groupCount)
 	plan.splitLargeSites(census.LargestSites)
-	if plan.isEqual(previous) && now.Sub(planner.changeTime) >= moveInterval {
+	if plan.isEqual(previous) && now.Sub(planner.changeTime) >= moveInterval && !planner.isKnownBalanced(previous, servers) {
 		plan.improveBalance()
+		if planner.balancedTable = nil; plan.isEqual(previous) {
+			planner.balancedTable, planner.balancedServers = previous, slices.Clone(servers)
+		}
 	}
 	return plan.Table
+}
+
+// isKnownBalanced spares each tick the search, whose time is in proportion to groups times cells.
+func (planner *planner) isKnownBalanced(table *Table, servers []announcement) bool {
+	return table == planner.balancedTable && slices.EqualFunc(servers, planner.balancedServers, func(left, right announcement) bool {
+		return left.isAvailable == right.isAvailable && left.isStable == right.isStable && left.shardCount == right.shardCount
+	})
 }
 
 // setPartnerTable provides for the groups of partner's table, so that each arrives whole and keeps its links.
@@ -153,24 +166,42 @@ func (plan placementPlan) splitLargeSites(sizes []SiteSize) {
 	}
 }
 
-// improveBalance moves the one group that gains most, or else every backup that has a better cell.
+// improveBalance moves the one group that gains most, or else every backup that has a better cell. A group's next primary on another
+// server is first its backup for one call. The group's handshakes saturate that cell, and members who joined it meanwhile would
+// return to the previous one.
 func (plan placementPlan) improveBalance() {
-	moved, target, largestGain := -1, wire.CellID{}, 0
-	for index, group := range plan.Groups {
+	group, target := plan.findBestMove()
+	switch {
+	case group == nil:
+		plan.improveBackups()
+	case group.Primary.Server == target.Server:
+		group.Primary = target
+	case group.Backup != target:
+		group.Backup = target
+	default:
+		group.Primary, group.Backup = target, group.Primary // The attendees keep their sessions to the previous primary.
+		if next, target := plan.findBestMove(); next != nil && next.Primary.Server != target.Server {
+			next.Backup = target
+		}
+	}
+}
+
+// findBestMove returns the group that gains most from another primary, and that cell. Of equal groups it prefers one that has it as
+// the backup. The group is nil if none gains.
+func (plan placementPlan) findBestMove() (moved *Placement, target wire.CellID) {
+	largestGain := 0
+	for index := range plan.Groups {
+		group := &plan.Groups[index]
 		best, cost := plan.findBestCell(index, false)
-		if gain := plan.getLoad(index, false, group.Primary) - cost; gain > largestGain {
-			moved, target, largestGain = index, best, gain
+		gain := plan.getLoad(index, false, group.Primary) - cost
+		if gain > largestGain || gain > 0 && gain == largestGain && group.Backup == best && moved.Backup != target {
+			moved, target, largestGain = group, best, gain
 		}
 	}
-	if moved >= 0 {
-		// The attendees keep their sessions to the previous primary.
-		if group := &plan.Groups[moved]; group.Primary.Server == target.Server {
-			group.Primary = target
-		} else {
-			group.Primary, group.Backup = target, group.Primary
-		}
-		return
-	}
+	return moved, target
+}
+
+func (plan placementPlan) improveBackups() {
 	for index := range plan.Groups {
 		if best, cost := plan.findBestCell(index, true); cost < plan.getLoad(index, true, plan.Groups[index].Backup) {
 			plan.Groups[index].Backup = best

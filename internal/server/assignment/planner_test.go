@@ -20,7 +20,9 @@ func BenchmarkPlanTable(b *testing.B) {
 			coordinator, now := planner{settings: settings.GetDefaults().Cells}, clock.Instant(moveInterval)
 			table := coordinator.planTable(now, nil, servers)
 			for b.Loop() {
-				table = coordinator.planTable(now, table, servers)
+				if next := coordinator.planTable(now, table, servers); !next.isEqual(table) {
+					table = next
+				}
 			}
 			b.ReportMetric(float64(len(table.Groups)), "groups")
 		})

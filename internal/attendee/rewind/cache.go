@@ -61,6 +61,8 @@ type cache struct {
 	byteCount int
 	// recentCount is the number of newest slots that were last protected.
 	recentCount int
+	// keptRank is the highest rank that the last eviction has left in the sample.
+	keptRank uint64
 	// minBytes is what the last eviction had to leave above the capacity, in the slot evictionSlot.
 	minBytes     int
 	evictionSlot rewindwire.Slot
@@ -128,11 +130,11 @@ func (cache *cache) getRank(slot rewindwire.Slot) uint64 {
 	return rand.NewPCG(cache.salt, uint64(slot)/blockSlotCount).Uint64()
 }
 
-// evictEntries keeps the cache within capacity. Only with keepsTail may the slots that a rewind is about to play exceed it.
-// It leaves room for the media of the next slot, so that it has work only about once in a slot.
-func (cache *cache) evictEntries(liveSlot rewindwire.Slot, capacity int, keepsTail bool) {
+// evictEntries keeps the cache within capacity, and returns what it has dropped. Only with keepsTail may the slots that a rewind is about
+// to play exceed it. It leaves room for the media of the next slot, so that it has work only about once in a slot.
+func (cache *cache) evictEntries(liveSlot rewindwire.Slot, capacity int, keepsTail bool) (evicted []rewindwire.PieceID) {
 	if cache.byteCount <= capacity || keepsTail && cache.minBytes > 0 && liveSlot == cache.evictionSlot {
-		return
+		return nil
 	}
 	ids := cache.listIDs()
 	recentBytes, firstRecent := 0, liveSlot+1
@@ -148,43 +150,53 @@ func (cache *cache) evictEntries(liveSlot rewindwire.Slot, capacity int, keepsTa
 	slices.SortStableFunc(ids, func(left, right rewindwire.PieceID) int {
 		return cmp.Compare(cache.getRank(left.Slot), cache.getRank(right.Slot))
 	})
-	for ; len(ids) > 0 && cache.byteCount > capacity-recentBytes/max(cache.recentCount+1, 1); ids = ids[:len(ids)-1] {
-		cache.removeEntry(ids[len(ids)-1])
+	cache.keptRank = 0
+	for _, id := range slices.Backward(ids) {
+		// The parts of a slot go together, since a consumer needs them from one link.
+		if cache.byteCount <= capacity-recentBytes/max(cache.recentCount+1, 1) && (evicted == nil || id.Slot != evicted[len(evicted)-1].Slot) {
+			cache.keptRank = cache.getRank(id.Slot)
+			break
+		}
+		cache.removeEntry(id)
+		evicted = append(evicted, id)
 	}
 	cache.minBytes, cache.evictionSlot = max(cache.byteCount-capacity, 0), liveSlot
+	return evicted
 }
 
-// getHoldings returns the availability map. If that would be too long, it has the latest runs.
+// getHoldings returns the availability map. Its runs omit the newest slots that the sample will not keep.
 func (cache *cache) getHoldings(liveSlot rewindwire.Slot) (holdings rewindwire.Holdings) {
-	if holdings.RecentCount = cache.recentCount; cache.evictionSlot == 0 {
-		holdings.RecentCount = maxRecentCount
-	}
-	var runs []rewindwire.HeldRun
-	lastRunIndexes := map[rewindwire.Part]int{}
-	for _, id := range cache.listIDs() {
-		if id.Slot >= liveSlot || !cache.entries[id].isProbablyWhole(id.Part) {
-			continue
-		}
-		// Nobody asks for the audio of a silent slot, so a run of audio spans such gaps within a block.
-		index, hasRun := lastRunIndexes[id.Part]
-		if hasRun && (id.Slot == runs[index].FirstSlot+rewindwire.Slot(runs[index].Count) ||
-			id.Part.GetChannel() == 0 && uint64(id.Slot)/blockSlotCount == uint64(runs[index].FirstSlot+rewindwire.Slot(runs[index].Count)-1)/blockSlotCount) {
-			runs[index].Count = int(id.Slot-runs[index].FirstSlot) + 1
-		} else {
-			lastRunIndexes[id.Part], runs = len(runs), append(runs, rewindwire.HeldRun{Part: id.Part, FirstSlot: id.Slot, Count: 1})
-		}
-	}
-	for _, run := range runs[max(len(runs)-rewindwire.MaxHeldRunCount, 0):] {
-		end := run.FirstSlot + rewindwire.Slot(run.Count)
-		if end == liveSlot {
+	ids := slices.DeleteFunc(cache.listIDs(), func(id rewindwire.PieceID) bool {
+		return id.Slot >= liveSlot || !cache.entries[id].isProbablyWhole(id.Part)
+	})
+	for _, run := range joinRuns(ids) {
+		if run.FirstSlot+rewindwire.Slot(run.Count) == liveSlot {
 			holdings.Live = append(holdings.Live, rewindwire.HeldRun{Part: run.Part, FirstSlot: run.FirstSlot})
 		}
-		if cache.evictionSlot != 0 {
-			end = min(end, liveSlot-rewindwire.Slot(holdings.RecentCount))
-		}
-		if run.Count = int(end - run.FirstSlot); run.Count > 0 {
-			holdings.Runs = append(holdings.Runs, run)
-		}
 	}
+	if holdings.RecentCount = maxRecentCount; cache.evictionSlot != 0 {
+		holdings.RecentCount = cache.recentCount
+		ids = slices.DeleteFunc(ids, func(id rewindwire.PieceID) bool {
+			return liveSlot-id.Slot <= rewindwire.Slot(cache.recentCount+1) && cache.getRank(id.Slot) >= cache.keptRank
+		})
+	}
+	runs := joinRuns(ids)
+	holdings.Runs = runs[max(len(runs)-rewindwire.MaxHeldRunCount, 0):]
 	return holdings
+}
+
+// joinRuns takes ids in the order of their slots. Nobody asks for the audio of a silent slot, so a run of audio spans such gaps within a block.
+func joinRuns(ids []rewindwire.PieceID) (runs []rewindwire.HeldRun) {
+	lastRunIndexes := map[rewindwire.Part]int{}
+	for _, id := range ids {
+		if index, hasRun := lastRunIndexes[id.Part]; hasRun {
+			last := runs[index].FirstSlot + rewindwire.Slot(runs[index].Count) - 1
+			if id.Slot == last+1 || id.Part.GetChannel() == 0 && uint64(id.Slot)/blockSlotCount == uint64(last)/blockSlotCount {
+				runs[index].Count += int(id.Slot - last)
+				continue
+			}
+		}
+		lastRunIndexes[id.Part], runs = len(runs), append(runs, rewindwire.HeldRun{Part: id.Part, FirstSlot: id.Slot, Count: 1})
+	}
+	return runs
 }

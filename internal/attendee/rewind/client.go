@@ -151,7 +151,7 @@ func (client *Client) HandleTick() {
 	if client.isSharing {
 		capacity = client.config.Settings.Rewind.CacheBytes
 	}
-	client.cache.evictEntries(rewindwire.GetSlot(client.getLiveTime()), capacity, playback.isActive)
+	client.holder.noteEviction(client.cache.evictEntries(rewindwire.GetSlot(client.getLiveTime()), capacity, playback.isActive))
 	client.holder.sendChunks()
 	client.links.closeIdleLinks()
 }
@@ -248,7 +248,7 @@ func (client *Client) HandleServerMessage(body []byte) error {
 			client.holder.addTicket(&message)
 		}
 	case rewindwire.Poll:
-		client.config.Host.SendToServer(client.cache.getHoldings(rewindwire.GetSlot(client.getLiveTime())))
+		client.holder.handlePoll()
 	default:
 		return client.fetcher.handleTransferMessage(nil, parsed, err)
 	}

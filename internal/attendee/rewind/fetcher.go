@@ -22,7 +22,9 @@ const (
 	// serverLead is the time in which the server sends a piece of main video with its repairs. A holder has until then.
 	serverLead = 1300 * time.Millisecond
 	// minHolderTime is what a holder gets after the answer, or for its transfer, even if the piece is due.
-	minHolderTime, minTransferTime = 400 * time.Millisecond, 900 * time.Millisecond
+	minHolderTime, minTransferTime = 400 * time.Millisecond, 600 * time.Millisecond
+	// searchDelay is the time in which a cell's polls are answered.
+	searchDelay = 120 * time.Millisecond
 	// reducedLead is the time before its slot at which a segment without main video gets the lower quality.
 	reducedLead = 500 * time.Millisecond
 	// After maxAbandonedCount segments in a row without their main video, none is fetched for reducedDuration.
@@ -42,8 +44,11 @@ type demand struct {
 	isRunning bool
 }
 
-// getLead returns the time until slot is needed.
+// getLead returns the time until slot is needed. A start can need two slots.
 func (current *demand) getLead(slot rewindwire.Slot) time.Duration {
+	if !current.isRunning {
+		slot--
+	}
 	return current.delay + time.Duration(float64(max(slot.GetStart()-current.time, 0))/current.rate)
 }
 
@@ -189,12 +194,13 @@ func (fetcher *fetcher) advancePiece(part *piece, lead time.Duration) {
 		failed := part.holder
 		fetcher.links.closeLinks(func(link *Link) bool { return link == failed })
 		fetcher.failHolder(part)
-	} else if active != nil && active.source != nil && lead < serverLead && fetcher.now.Sub(active.startTime) > minTransferTime && part.refusalEnd == 0 {
+	} else if active != nil && active.source != nil && lead < serverLead && part.refusalEnd == 0 &&
+		fetcher.now.Sub(active.startTime) > minTransferTime && active.isTooSlow(fetcher.now, part.missingCount, max(lead-reducedLead/2, minHolderTime)) {
 		part.holderFailureCount = maxHolderCount
 		fetcher.failHolder(part)
 	}
 	source, active := part.holder, part.transfer
-	if source == nil || !source.isEstablished {
+	if isServerSending := active != nil && active.source == nil; source == nil || !source.isEstablished || isServerSending && lead < serverLead && !source.isLocal {
 		isHolderExpected := source != nil || part.needsAnswer
 		if isHolderExpected && active == nil && (lead > serverLead || fetcher.now.Sub(part.answerTime) < minHolderTime) || fetcher.now < part.refusalEnd {
 			return
@@ -250,6 +256,8 @@ func (fetcher *fetcher) sendFetch(part *piece) {
 	rate := fetcher.getSourceRate(active.source).getRate(fetcher.config.Settings.Speaker.Bitrate / 8)
 	if part.id.Part != rewindwire.MainPart {
 		rate /= 3
+	} else if active.source == nil || !active.source.isLocal {
+		rate = max(rate>>part.rateShift, 1)
 	}
 	active.hasEnded, active.retryTime = false, fetcher.now.Add(answerTimeout)
 	fetcher.sendToSource(active.source, rewindwire.Fetch{
@@ -285,6 +293,7 @@ func (fetcher *fetcher) handleAnswer(answer *rewindwire.Answer) error {
 	// The answer is newer than the lease, so the lease's end is a safe bound for it under any revision.
 	part.needsAnswer, part.queryCount, part.queryTime, part.answerTime = false, 0, 0, fetcher.now
 	part.revision, part.nextSlot, part.expiry = answer.Revision, answer.NextSlot-known.Origin, fetcher.lease.getExpiry()
+	part.rateShift = answer.RateShift
 	isNew := part.descriptor == nil || part.descriptor.Digest != answer.Digest
 	if isNew {
 		fetcher.cancelTransfer(part)
@@ -292,10 +301,14 @@ func (fetcher *fetcher) handleAnswer(answer *rewindwire.Answer) error {
 		part.setBodies(fetcher.cache.findBodies(part.id, answer.Runs))
 		fetcher.verifyPiece(part)
 	}
-	if answer.Holder.Peer.IsAttendee() && !part.isVerified && !fetcher.lacksLittle(part) {
+	switch {
+	case part.isVerified || fetcher.lacksLittle(part):
+	case answer.Holder.Peer.IsAttendee():
 		part.holder = fetcher.links.getHolderLink(&answer.Holder)
-	} else if isNew && !fetcher.lacksLittle(part) && fetcher.cache.entries[part.id].isProbablyWhole(part.id.Part) {
+	case isNew && fetcher.cache.entries[part.id].isProbablyWhole(part.id.Part):
 		part.needsAnswer = true // The query has asked for no holder.
+	case isNew && answer.IsSearching:
+		part.needsAnswer, part.queryTime = true, fetcher.now.Add(searchDelay)
 	}
 	return nil
 }
@@ -363,6 +376,7 @@ func (fetcher *fetcher) handleChunk(part *piece, chunk rewindwire.Chunk) {
 		return
 	}
 	part.bodies[chunk.Index], part.missingCount, part.hasTransferredChunks = fetcher.env.RetainBytes(chunk.Body), part.missingCount-1, true
+	active.receivedCount++
 	if active.progressTime, active.retryTime = fetcher.now, fetcher.now.Add(answerTimeout); active.hasEnded {
 		active.retryTime = fetcher.now.Add(reorderDelay)
 	} else if part.id.Part == rewindwire.MainPart && !fetcher.lacksLittle(part) && fetcher.getSourceRate(active.source).checkQueue(fetcher.now) {

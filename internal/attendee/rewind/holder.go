@@ -32,6 +32,27 @@ type holder struct {
 	tickets []*ticket
 	// nextTime is 0 without uploads.
 	nextTime clock.Instant
+	// offered is what the cell believes until offerExpiry.
+	offered     rewindwire.Holdings
+	offerExpiry clock.Instant
+}
+
+func (holder *holder) handlePoll() {
+	holder.offerExpiry = holder.now.Add(rewindwire.PollInterval)
+	holder.sendHoldings()
+}
+
+func (holder *holder) sendHoldings() {
+	holder.offered = holder.cache.getHoldings(rewindwire.GetSlot(holder.getLiveTime()))
+	holder.config.Host.SendToServer(holder.offered)
+}
+
+// noteEviction corrects the cell's map, so that no consumer dials in vain.
+func (holder *holder) noteEviction(evicted []rewindwire.PieceID) {
+	liveSlot := rewindwire.GetSlot(holder.getLiveTime())
+	if holder.now < holder.offerExpiry && slices.ContainsFunc(evicted, func(id rewindwire.PieceID) bool { return holder.offered.HasPiece(id, liveSlot, true) }) {
+		holder.sendHoldings()
+	}
 }
 
 func (holder *holder) addTicket(added *rewindwire.Ticket) {

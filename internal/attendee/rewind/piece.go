@@ -20,6 +20,12 @@ type transfer struct {
 	// hasEnded is true once the round's End has arrived. The next round starts at retryTime.
 	hasEnded                           bool
 	startTime, progressTime, retryTime clock.Instant
+	receivedCount                      int
+}
+
+// isTooSlow reports whether missingCount chunks would take longer than lead at the rate so far.
+func (active *transfer) isTooSlow(now clock.Instant, missingCount int, lead time.Duration) bool {
+	return now.Sub(active.startTime)*time.Duration(missingCount) > lead*time.Duration(active.receivedCount)
 }
 
 // piece is the attendee's copy of one part of one segment.
@@ -29,6 +35,7 @@ type piece struct {
 	descriptor *rewindwire.Descriptor
 	revision   uint32
 	nextSlot   rewindwire.Slot
+	rateShift  uint8
 	expiry     clock.Instant
 	// bodies has nil for each of the missingCount chunks. frames is ordered by time, and is valid once isVerified.
 	bodies       [][]byte

@@ -30,6 +30,8 @@ type rewindClient struct {
 	handoverState
 	// lastHolder has supplied its last piece.
 	lastHolder wire.PeerID
+	// outsideExpiry is until when it counts as fetching main video from outside its site.
+	outsideExpiry clock.Instant
 }
 
 func (attendee *client) getRewindState() *rewindClient {
@@ -108,10 +110,11 @@ func (service *rewindService) handleMessage(attendee *client, message wire.Messa
 		}
 		return
 	case rewindwire.Holdings:
-		attendee.rewind.holder.holdings = request
+		attendee.rewind.holder.holdings, attendee.rewind.holder.answerDeadline = request, 0
 		return
 	case rewindwire.Fetch:
-		if service.uploads.cancelUpload(attendee, request.TransferID); request.Rate == 0 {
+		if request.Rate == 0 {
+			service.uploads.cancelUpload(attendee, request.TransferID)
 			return
 		}
 		request.Missing = slices.Clone(request.Missing)
@@ -131,7 +134,7 @@ func (service *rewindService) answerRequest(attendee *client, message wire.Messa
 		if isFound && service.budget.CanSpend(service.now, egress.LeafPriority, rewindAnswerBytes) {
 			answer := rewindwire.Answer{Descriptor: piece.Descriptor, Revision: piece.Revision, NextSlot: piece.NextSlot}
 			if state, _ := service.catalog.GetRange(service.now); request.NeedsHolder && len(piece.Runs) > 0 {
-				answer.Holder = service.holders.introduceHolder(attendee, &piece.Descriptor, state.Origin, request.FailedHolder)
+				service.holders.introduceHolder(attendee, &answer, state.Origin, request.FailedHolder)
 			}
 			peerlink.Send(service.sender, &attendee.link, answer)
 		}

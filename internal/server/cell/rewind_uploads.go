@@ -15,8 +15,9 @@ import (
 const (
 	// maxRewindUnsentBytes keeps a TCP connection's queue short for the manifests and answers behind the chunks.
 	maxRewindUnsentBytes = 8000
-	// An upload that has waited for the budget for budgetTimeout is refused, and so is further main video for that long.
-	budgetTimeout = 300 * time.Millisecond
+	// An upload that has waited for the budget for budgetTimeout, which outlasts a live key frame, is refused. So is further main video
+	// for refusalDuration.
+	budgetTimeout, refusalDuration = 1200 * time.Millisecond, 300 * time.Millisecond
 	// maxServerUploadCount bounds the queue. Each upload can keep a segment in memory.
 	maxServerUploadCount = 512
 )
@@ -43,18 +44,22 @@ func (uploads *rewindUploader) cancelUpload(attendee *client, transferID uint16)
 }
 
 func (uploads *rewindUploader) addUpload(attendee *client, fetch rewindwire.Fetch, piece *rewindstore.Piece) {
-	uploads.cancelUpload(attendee, fetch.TransferID)
+	var previous *serverUpload
 	ownCount := 0
 	for _, other := range uploads.queue {
 		if other.attendee == attendee {
-			ownCount++
+			if ownCount++; other.TransferID == fetch.TransferID {
+				previous = other
+			}
 		}
 	}
 	isMain := fetch.Part == rewindwire.MainPart
 	switch {
 	case len(piece.Runs) == 0 || piece.GetVersion() != fetch.Version:
 		peerlink.Send(uploads.sender, &attendee.link, fetch.GetEnd(rewindwire.Unknown))
-	case ownCount >= rewindlink.MaxUploadCount || len(uploads.queue) >= maxServerUploadCount || isMain && fetch.Round == 0 && uploads.now.Sub(uploads.refusalTime) < budgetTimeout:
+	case previous != nil: // A repeated request keeps its position.
+		previous.Upload, previous.revision = rewindlink.NewUpload(uploads.now, fetch, piece.Bodies), piece.Revision
+	case ownCount >= rewindlink.MaxUploadCount || len(uploads.queue) >= maxServerUploadCount || isMain && fetch.Round == 0 && uploads.now.Sub(uploads.refusalTime) < refusalDuration:
 		peerlink.Send(uploads.sender, &attendee.link, fetch.GetEnd(rewindwire.OverBudget))
 	default:
 		index := slices.IndexFunc(uploads.queue, func(other *serverUpload) bool { return other.Part == rewindwire.MainPart })

@@ -15,7 +15,7 @@ import (
 // maxFileBytes bounds a segment: both video parts at their limit, and audio.
 const maxFileBytes = 12 << 20
 
-// segmentFiles keeps one file for each slot of one meeting, in a directory of its own. Nothing is synced: a torn file fails its checksum.
+// segmentFiles keeps one file for each slot of one meeting, in a directory of its own. A torn file fails its checksum.
 type segmentFiles struct {
 	disk   node.Disk
 	logger *slog.Logger
@@ -75,6 +75,7 @@ func (files *segmentFiles) writeFile(slot rewindwire.Slot, data []byte) {
 			files.removeFiles(slot, slot+1)
 		}
 	})
+	files.disk.Submit(node.DiskRequest{Operation: node.DiskSync, Name: files.getName(slot)}, nil)
 }
 
 // readFile calls done with the file of slot and its contents, or with nil after it has removed a damaged one.

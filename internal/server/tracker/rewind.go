@@ -14,18 +14,22 @@ const (
 	rewindUtilization = 0.6
 	// holderSampleCount bounds the members of a site, and those of the cell, that are examined for one piece.
 	holderSampleCount = 96
-	// rewindStripes makes a data channel link open two associations, so that a retransmission timeout of one stops no transfer.
-	rewindStripes stripe.Mask = 3 << stripe.Fallback
+	// rewindStripes makes a data channel link open the associations of three stripes. After a loss, one passes too little for main video.
+	rewindStripes stripe.Mask = 0b111 << stripe.Fallback
 )
+
+// ListSiteMembers returns the members of the member's site, if it has one. The caller must not modify the slice.
+func (member *Member) ListSiteMembers() []*Member {
+	if member.site == nil {
+		return nil
+	}
+	return member.site.members
+}
 
 // IterateHolderCandidates yields a sample of member's site, and then one of the cell.
 func (tracker *Tracker) IterateHolderCandidates(member *Member) iter.Seq[*Member] {
 	return func(yield func(*Member) bool) {
-		var siteMembers []*Member
-		if member.site != nil {
-			siteMembers = member.site.members
-		}
-		for _, members := range [...][]*Member{siteMembers, tracker.topology.members} {
+		for _, members := range [...][]*Member{member.ListSiteMembers(), tracker.topology.members} {
 			start := tracker.topology.random.IntN(max(len(members), 1))
 			for offset := range min(len(members), holderSampleCount) {
 				if !yield(members[(start+offset)%len(members)]) {

@@ -65,6 +65,13 @@ func TestCampaignWithInterpreters(t *testing.T) {
 	}
 }
 
+func TestCampaignWithRewinds(t *testing.T) {
+	t.Parallel()
+	for _, failure := range runCampaign(t, campaign.Config{FirstSeed: campaign.FirstRewindSeed + 1, SeedCount: 4, Options: getDefaultOptions()}) {
+		t.Error(failure)
+	}
+}
+
 // In these trials a still picture ends between two of its frames, or a turn has one frame.
 func TestProgrammeFollowsTurnsThatEndAbruptly(t *testing.T) {
 	t.Parallel()

@@ -21,6 +21,10 @@ const (
 	Mute          Kind = "mute"
 	Unmute        Kind = "unmute"
 	Remove        Kind = "remove"
+	DisableRewind Kind = "disable_rewind"
+	EnableRewind  Kind = "enable_rewind"
+	// CutRewind cuts the cutDuration before it.
+	CutRewind Kind = "cut_rewind"
 	// Delete deletes the recording on all servers.
 	Delete Kind = "delete"
 	// StartWaiting begins the meeting before it is live, with every speaker backstage.
@@ -30,6 +34,7 @@ const (
 var actionKinds = map[Kind]control.ActionKind{
 	GoLive: control.GoLive, EndMeeting: control.EndMeeting, MoveOnStage: control.MoveOnStage, MoveBackstage: control.MoveBackstage,
 	Mute: control.MuteSpeaker, Unmute: control.UnmuteSpeaker, Remove: control.RevokeSubject,
+	DisableRewind: control.DisableRewind, EnableRewind: control.EnableRewind, CutRewind: control.CutRewind,
 }
 
 const (
@@ -44,11 +49,12 @@ func (kind Kind) isCommand() bool {
 }
 
 func (kind Kind) hasTarget() bool {
-	return actionKinds[kind] != 0 && kind != GoLive && kind != EndMeeting
+	return actionKinds[kind] != 0 && kind != GoLive && kind != EndMeeting && !actionKinds[kind].IsRewindCommand()
 }
 
 func (fault Fault) getRequest() simulator.Request {
-	return simulator.Request{Kind: actionKinds[fault.Kind], Target: selectIf(fault.Kind.hasTarget(), fault.Peer)}
+	cut := selectIf(fault.Kind == CutRewind, checker.Period{Start: fault.Start - cutDuration, End: fault.Start})
+	return simulator.Request{Kind: actionKinds[fault.Kind], Target: selectIf(fault.Kind.hasTarget(), fault.Peer), Cut: cut}
 }
 
 // addCommand schedules the command, and tells the checker whose media it can keep from the attendees.

@@ -84,6 +84,9 @@ func DrawTrial(seed uint64) (*Trial, error) {
 	if len(meeting.Languages) > 0 {
 		drawer.addLanguageChanges()
 	}
+	if seed >= FirstRewindSeed {
+		drawer.addRewinds()
+	}
 	drawer.delayFaults(meeting.Uptime)
 	return &Trial{Meeting: meeting, Plan: run, Faults: drawer.faults}, nil
 }

@@ -80,6 +80,8 @@ const (
 	Talk        Kind = "talk"
 	// ChangeLanguage makes an attendee select a random language at Start, and another at End.
 	ChangeLanguage Kind = "change_language"
+	// Rewind makes an attendee jump back at Start, and return to live at End. It does so again after the faults.
+	Rewind Kind = "rewind"
 
 	Corrupt    = Kind(scenario.MisbehaviorCorrupt)
 	Withhold   = Kind(scenario.MisbehaviorWithhold)
@@ -157,6 +159,9 @@ func (fault Fault) addToOptions(options *simulator.Options, index int, uptime ti
 		return
 	case ChangeLanguage:
 		fault.addLanguageChange(options)
+		return
+	case Rewind:
+		fault.addRewind(options, uptime)
 		return
 	case BackUp:
 		fault.addBackup(options)

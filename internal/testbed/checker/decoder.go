@@ -151,11 +151,8 @@ func (decoder *packetDecoder) decodeEgressPacket(to Host, wireBytes int, packet 
 			}
 		} else if messageType == wire.RefusalType {
 			second[rescueRefusals]++
-		} else if messageType == wire.RewindType {
-			message, _ := rewindwire.Parse(body) // A malformed one is no chunk.
-			if _, isChunk := message.(rewindwire.Chunk); isChunk {
-				rewindBytes += len(body)
-			}
+		} else if rewindwire.IsChunk(messageType, body) {
+			rewindBytes += len(body)
 		}
 		hasStatus = hasStatus || messageType == wire.StatusType
 	}

@@ -37,7 +37,7 @@ type rewindState struct {
 	played [2]slotSet
 }
 
-// NoteRewind reports that the user now asks to go back by offset. No live media is owed from the jump until 2 s after its return.
+// NoteRewind reports that the user now asks to go back by at most offset. No live media is owed from the jump until 2 s after its return.
 func (attendee *Attendee) NoteRewind(offset time.Duration) {
 	state, now := attendee.rewind, attendee.shard.getTime()
 	if !state.isActive {
@@ -45,6 +45,14 @@ func (attendee *Attendee) NoteRewind(offset time.Duration) {
 	}
 	attendee.finishRewindRequest(now)
 	state.requestTime, state.hasSound, state.hasPicture, state.earliestCapture = now, false, false, state.earliestCapture-offset-maxJumpError
+}
+
+// NotePause reports that the user pauses the live media, which starts a rewind without a jump. NoteRewind reports its continuation.
+func (attendee *Attendee) NotePause() {
+	if state := attendee.rewind; !state.isActive {
+		state.isActive, state.nextAudioIndex, state.earliestCapture = true, 0, attendee.shard.getTime()-maxJumpError
+		attendee.BeginExemption()
+	}
 }
 
 // HandleJump implements rewind.Player.

@@ -7,6 +7,7 @@ import (
 	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/protocol/media/manifest"
 	"example.com/meshrelay/internal/protocol/wire"
+	"example.com/meshrelay/internal/protocol/wire/rewindwire"
 	"example.com/meshrelay/internal/testbed/scenario"
 )
 
@@ -69,7 +70,7 @@ func (rewriter *Rewriter) rewritePlaintext(isToServer bool) []byte {
 	reader := wire.NewPacketReader(original)
 	for messageType, body, isPresent := reader.ReadMessage(); isPresent; messageType, body, isPresent = reader.ReadMessage() {
 		end := start + messageHeaderBytes + len(body)
-		isMedia := messageType == wire.ChunkType || messageType == wire.ManifestType
+		isMedia := messageType == wire.ChunkType || messageType == wire.ManifestType || rewindwire.IsChunk(messageType, body)
 		switch {
 		case mode == scenario.MisbehaviorWithhold && isMedia:
 		case mode == scenario.MisbehaviorCorrupt && isMedia:

@@ -7,6 +7,7 @@ import (
 	"example.com/meshrelay/internal/attendee"
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/base/node"
+	"example.com/meshrelay/internal/testbed/checker"
 	"example.com/meshrelay/internal/testbed/simulator/disk"
 )
 
@@ -25,16 +26,45 @@ func (target *Node) openRewindDisk(owner *machine) node.Disk {
 // GetRewindDisk returns a server's directory of rewind segments. It is nil before its first start, and in a run without rewinds.
 func (target *Node) GetRewindDisk() *disk.Disk { return target.rewindDisk }
 
-// Rewind makes an attendee jump back by offset and play at speed. It ignores a program that is paused or has ended.
-func (target *Node) Rewind(offset time.Duration, speed float64) {
+// controlPlayback runs apply with an attendee's program and its observer. It ignores a program that is paused or has ended.
+func (target *Node) controlPlayback(apply func(now clock.Instant, program *attendee.Attendee, observer *checker.Attendee)) {
 	if target.attendee == nil || len(target.machines) == 0 || target.machines[0].isPaused {
 		return
 	}
 	program, _ := target.machines[0].getProgram().(*attendee.Attendee)
 	observer := target.attendee
-	target.machines[0].Post(func(now clock.Instant) {
-		observer.NoteRewind(offset)
+	target.machines[0].Post(func(now clock.Instant) { apply(now, program, observer) })
+}
+
+// Rewind makes an attendee jump back by offset and play at speed.
+func (target *Node) Rewind(offset time.Duration, speed float64) {
+	target.controlPlayback(func(now clock.Instant, program *attendee.Attendee, observer *checker.Attendee) {
+		if target.simulation.hasServerClockStep {
+			observer.NoteRewind(target.shard.GetTime()) // Only the calendars tell how long all servers were down.
+		} else {
+			observer.NoteRewind(offset)
+		}
 		program.SeekRewindBy(now, -offset)
 		program.SetRewindRate(now, speed)
 	})
+}
+
+// PausePlayback makes an attendee pause the live media for duration, and then play at speed. A Fault calls it.
+func (target *Node) PausePlayback(duration time.Duration, speed float64) {
+	target.controlPlayback(func(now clock.Instant, program *attendee.Attendee, observer *checker.Attendee) {
+		observer.NotePause()
+		program.SetRewindPaused(now, true)
+	})
+	target.simulation.AddFault(Fault{At: target.simulation.GetTime() + duration, Apply: func(*Simulation) {
+		target.controlPlayback(func(now clock.Instant, program *attendee.Attendee, observer *checker.Attendee) {
+			observer.NoteRewind(0)
+			program.SetRewindRate(now, speed)
+			program.SetRewindPaused(now, false)
+		})
+	}})
+}
+
+// ReturnToLive ends an attendee's rewind.
+func (target *Node) ReturnToLive() {
+	target.controlPlayback(func(now clock.Instant, program *attendee.Attendee, _ *checker.Attendee) { program.ReturnToLive(now) })
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"example.com/meshrelay/internal/base/binenc"
@@ -30,6 +31,8 @@ const (
 	LeaseDuration = 8 * time.Second
 	// RangeInterval is the time between the RangeRequests of an attendee that rewinds.
 	RangeInterval = time.Second
+	// PollInterval is the least time between a cell's Polls of one attendee.
+	PollInterval = 10 * time.Second
 	// MaxCutCount bounds Range.Cuts.
 	MaxCutCount = 32
 	// MaxHeldRunCount bounds Holdings.Runs.
@@ -82,6 +85,10 @@ type Answer struct {
 	Revision uint32
 	// NextSlot is the first slot from this one on that may have any media.
 	NextSlot Slot
+	// IsSearching is true if the cell has no holder yet, and has just polled candidates.
+	IsSearching bool
+	// RateShift halves the rate of a transfer from outside the attendee's site that many times.
+	RateShift uint8
 	// Holder introduces a neighbor that has been sent a Ticket for the piece, unless its Peer is wire.NoSupplier.
 	Holder wire.Directive
 }
@@ -95,7 +102,7 @@ type Ticket struct {
 	Consumer wire.Directive
 }
 
-// Poll asks an attendee for its Holdings.
+// Poll asks an attendee for its Holdings, and for new ones whenever it drops a piece of them within PollInterval.
 type Poll struct{}
 
 // HeldRun is Count consecutive slots of the region clock from FirstSlot on, of which an attendee holds Part.
@@ -112,6 +119,15 @@ type Holdings struct {
 	RecentCount int
 	// Live has, for each part that it plays live, the slot since which it has. Count is 0.
 	Live []HeldRun
+}
+
+// HasPiece reports whether the holdings include part of slot. With isLive, the attendee still plays that part live, in liveSlot.
+func (message *Holdings) HasPiece(id PieceID, liveSlot Slot, isLive bool) bool {
+	isRecent := isLive && liveSlot-id.Slot < Slot(message.RecentCount)
+	return isRecent && slices.ContainsFunc(message.Live, func(run HeldRun) bool { return run.Part == id.Part && id.Slot >= run.FirstSlot }) ||
+		slices.ContainsFunc(message.Runs, func(run HeldRun) bool {
+			return run.Part == id.Part && id.Slot >= run.FirstSlot && id.Slot < run.FirstSlot+Slot(run.Count)
+		})
 }
 
 // Fetch asks a cell or a holder for the chunks of a piece, and replaces an earlier Fetch with that TransferID.
@@ -218,7 +234,7 @@ func (message Query) AppendTo(buffer []byte) []byte {
 func (message Answer) AppendTo(buffer []byte) []byte {
 	return appendMessage(buffer, answerKind, func(buffer []byte) []byte {
 		buffer = binary.BigEndian.AppendUint32(appendDescriptor(buffer, &message.Descriptor), message.Revision)
-		if buffer = appendVarints(buffer, int64(message.NextSlot-message.Slot)); message.Holder.Peer.IsAttendee() {
+		if buffer = append(binenc.AppendBool(appendVarints(buffer, int64(message.NextSlot-message.Slot)), message.IsSearching), message.RateShift); message.Holder.Peer.IsAttendee() {
 			buffer = message.Holder.AppendTo(buffer)
 		}
 		return buffer
@@ -227,8 +243,8 @@ func (message Answer) AppendTo(buffer []byte) []byte {
 
 func readAnswer(reader *binenc.Reader) (message Answer, err error) {
 	message.Descriptor, err = readDescriptor(reader)
-	message.Revision, message.NextSlot = reader.ReadUint32(), message.Slot+Slot(reader.ReadVarint())
-	if err == nil && reader.GetRemainingBytes() > 0 {
+	message.Revision, message.NextSlot, message.IsSearching = reader.ReadUint32(), message.Slot+Slot(reader.ReadVarint()), reader.ReadBool()
+	if message.RateShift = reader.ReadUint8(); err == nil && reader.GetRemainingBytes() > 0 {
 		message.Holder, err = readDirective(reader)
 	}
 	return message, err
@@ -308,6 +324,11 @@ func (message End) AppendTo(buffer []byte) []byte {
 	return appendMessage(buffer, endKind, func(buffer []byte) []byte {
 		return append(binary.BigEndian.AppendUint16(buffer, message.TransferID), message.Round, byte(message.Outcome))
 	})
+}
+
+// IsChunk reports whether a message of any type is a Chunk.
+func IsChunk(messageType wire.Type, body []byte) bool {
+	return messageType == wire.RewindType && len(body) > 0 && body[0] == chunkKind
 }
 
 // Parse decodes the body of a message of wire.RewindType into one of this package's message types. Fetch.Missing and Chunk.Body alias body.

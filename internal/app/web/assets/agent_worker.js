@@ -3,7 +3,7 @@
 import { checkCodecs, frameKinds, FramePlayback } from "./frame_playback.js";
 import { getPageTime } from "./playback_clock.js";
 
-const headerBytes = 24;
+const headerBytes = 29;
 
 /** @type {FramePlayback | undefined} */
 let playback;
@@ -21,7 +21,8 @@ function parseFrame(message) {
   return {
     kind: frameKinds[header.getUint8(0)], channels: (1 << header.getUint8(1)) >> 1, isKey: header.getUint8(2) !== 0, isHidden: header.getUint8(3) !== 0,
     speakerId: header.getUint16(4), skippedChunkCount: header.getUint16(6),
-    captureTime: getPageTime() - ageMs, playoutDelayMs: header.getFloat64(16), data: new Uint8Array(message, headerBytes),
+    captureTime: getPageTime() - ageMs, playoutDelayMs: header.getFloat64(16),
+    rate: header.getFloat32(24), isJump: header.getUint8(28) !== 0, data: new Uint8Array(message, headerBytes),
   };
 }
 

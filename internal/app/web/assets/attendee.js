@@ -23,6 +23,7 @@ import { PeerSource } from "./peer_source.js";
 import { bindSignInLinks, isFramed, isSignInPopup, openUnframedPage, sendTokenToOpener } from "./portal.js";
 import { prefetchPageFiles } from "./prefetch.js";
 import { selectRegion, shuffleServers } from "./regions.js";
+import { rewindText } from "./rewind_text.js";
 import { isRoom, recoverRoomDisplay, startRoomDisplay } from "./room.js";
 import { isPhone, labelUploadLimits, restrictStoredSharing, SharingControl } from "./sharing.js";
 import { tabStorage } from "./storage.js";
@@ -63,6 +64,7 @@ function startText(meeting, findRegion) {
   showCaptions(isRoom);
   if (isRoom) return;
   const submitter = new Submitter(findRegion);
+  rewindText.submitter = submitter;
   selectParticipant(meeting.participant_id);
   new AudiencePanel(submitter, meeting.participant_name);
   if (meeting.role === "captioner") bindCaptionForm(submitter);

@@ -4,6 +4,9 @@ import { captionSpeakerNames } from "./captions.js";
 import { bindButton, getElement, setPill, setText, setVisible } from "./dom.js";
 import { describeLocalNetworkDenial } from "./local_network.js";
 import { translate } from "./messages.js";
+import { RewindControl } from "./rewind_control.js";
+import { rewindText } from "./rewind_text.js";
+import { isRoom } from "./room.js";
 import { SoundLanguageSelect } from "./sound_language.js";
 import { tabStorage } from "./storage.js";
 import { getSpeakerName } from "./tile.js";
@@ -29,13 +32,14 @@ const pendingName = "…";
  * @property {"waiting" | "live" | "ended"} phase
  * @property {string} banner
  * @property {boolean} [is_recording] The meeting is a rebroadcast.
+ * @property {boolean} [is_rewind_off]
  * @property {Record<string, string> | null} speaker_names
  * @property {string[]} [languages] Those of the interpreters on stage.
  */
 
 /**
- * @typedef {Pick<import("./player.js").Player, "isConnected" | "isSoundBlocked" | "startSound" | "setVolume" | "getSources"> &
- *   {tiles: import("./tile.js").Tile[], notice?: string, handleSpeakerChange?: () => void}} SourcePlayer The first tile is the active speaker's.
+ * @typedef {Pick<import("./player.js").Player, "isConnected" | "isSoundBlocked" | "startSound" | "setVolume" | "getSources" | "getMediaAgeMs"> &
+ *   {tiles: import("./tile.js").Tile[], notice?: string, isSuspended?: boolean, handleSpeakerChange?: () => void}} SourcePlayer The first tile is the active speaker's.
  */
 
 /**
@@ -48,6 +52,8 @@ const pendingName = "…";
  * @property {string} backupReason
  * @property {(language: string) => void} [setLanguage] Selects an interpreter, or none with "". It is called at every rendering.
  * @property {boolean} [lacksInterpreters] True while a source with setLanguage plays by WebRTC.
+ * @property {import("./rewind_control.js").RewindStatus} [rewind]
+ * @property {(command: import("./rewind_control.js").RewindCommand) => void} [sendRewindCommand]
  * @property {SourcePlayer} player A source may replace it.
  * @property {(signal: AbortSignal) => Promise<void>} watch Runs until signal aborts, and throws if the viewer is refused for good.
  */
@@ -68,7 +74,7 @@ export function showSlate(title, detail = "", state = "") {
 
 /** Hides what belongs to a running meeting. That includes the control that leaves full screen. */
 function hideMeeting() {
-  for (const id of ["footer", "start-sound", "notice", "banner", "caption-area", "caption-form", "audience-area", "invitation-area"]) setVisible(id, false);
+  for (const id of ["footer", "rewind", "start-sound", "notice", "banner", "caption-area", "caption-form", "audience-area", "invitation-area"]) setVisible(id, false);
   if (document.fullscreenElement?.id === "screen") document.exitFullscreen().catch(() => {}); // An earlier call is leaving it.
 }
 
@@ -97,6 +103,7 @@ export class AttendeeView {
   /** The last talker whom no tile showed. */
   #unseenTalker = { speakerID: 0, time: -Infinity };
   #getNetworkHint;
+  #rewind = isRoom ? undefined : new RewindControl();
   #soundLanguage = new SoundLanguageSelect(() => this.#source && this.#render(this.#source));
 
   /** @param {() => string} [getNetworkHint] Names a possible cause while no server is connected. */
@@ -163,6 +170,9 @@ export class AttendeeView {
   /** @param {Source} source */
   #render(source) {
     const phase = source.meeting?.phase;
+    this.#rewind?.render(source);
+    const rewind = this.#rewind?.activeStatus;
+    rewindText.setStatus(rewind);
     const language = this.#soundLanguage.offerLanguages(source.meeting?.languages ?? []);
     source.setLanguage?.(language);
     const lacksLanguage = language !== "" && (!source.setLanguage || Boolean(source.lacksInterpreters));
@@ -183,6 +193,12 @@ export class AttendeeView {
     } else if (!source.player.isConnected) {
       setPill("phase", translate("connecting"), "warning");
       showSlate(source.refusal ? translate("waiting_for_capacity") : translate("connecting"), source.refusal, "busy");
+    } else if (rewind) {
+      const state = rewind.is_paused ? translate("phase_paused") : translate("phase_behind");
+      setPill("phase", state, "neutral");
+      if (hasSpeaker) showSlate("");
+      else if (rewind.wait_reason) showSlate(translate("rewind_loading"), rewind.wait_reason === "loading" ? "" : this.#rewind?.notice, "busy");
+      else showSlate(rewind.is_paused ? state : source.player.notice || translate("waiting_for_speaker"));
     } else {
       if (source.meeting?.is_recording) setPill("phase", translate("phase_recording"), "neutral");
       else setPill("phase", translate("phase_live"), "live");
@@ -215,12 +231,13 @@ export class AttendeeView {
       const endTime = (this.#stageNames.get(speakerID)?.time ?? Infinity) + departureDelayMs;
       return mediaTime <= endTime && endTime < now;
     };
-    const pictures = received.map((picture) => (picture && hasDeparted(picture.speakerID, now - picture.ageMs) ? undefined : picture));
+    // A rewind has no thumbnails, and its speakers may have left the stage.
+    const pictures = received.map((picture, index) => (picture && (rewindText.isActive ? index > 0 : hasDeparted(picture.speakerID, now - picture.ageMs)) ? undefined : picture));
     const [main] = pictures;
     if (main || !source.player.isConnected) this.#lastPictureTime = now;
     if (talkingIDs.length > 0) this.#lastTalker = { speakerID: talkingIDs[0], time: now };
     const hasRecentTalker = isLive && source.player.isConnected && now - this.#lastTalker.time < pictureTimeoutMs &&
-      !hasDeparted(this.#lastTalker.speakerID, this.#lastTalker.time);
+      (rewindText.isActive || !hasDeparted(this.#lastTalker.speakerID, this.#lastTalker.time));
     const stageID = main?.speakerID ?? (hasRecentTalker ? this.#lastTalker.speakerID : 0);
     if (stageID !== this.#stageSpeaker.speakerID) this.#stageSpeaker = { speakerID: stageID, time: now };
     const unseenIDs = new Set(talkingIDs);
@@ -239,7 +256,9 @@ export class AttendeeView {
     if (unseenIDs.size > 0) this.#unseenTalker = { speakerID: [...unseenIDs][0], time: now };
     const { speakerID: unseenID, time: unseenTime } = this.#unseenTalker;
     const unseenName = now - unseenTime < talkerTimeoutMs && unseenID !== stageID ? this.#getName(unseenID, now) : "";
-    setText("notice", [unseenName && unseenName !== pendingName && translate("speaker_talking", { name: unseenName }), quality, languageNotice].filter(Boolean).join(" · "));
+    // Without a speaker, the slate names the cause of a wait.
+    const rewindNotice = stageID !== 0 || !this.#rewind?.activeStatus?.wait_reason ? this.#rewind?.notice : "";
+    setText("notice", [unseenName && unseenName !== pendingName && translate("speaker_talking", { name: unseenName }), quality, languageNotice, rewindNotice].filter(Boolean).join(" · "));
     return stageID !== 0;
   }
 
@@ -249,6 +268,8 @@ export class AttendeeView {
    * @param {number} now
    */
   #getName(speakerID, now) {
+    const pastName = speakerID && rewindText.isActive ? rewindText.findSpeakerName(speakerID) : undefined;
+    if (pastName !== undefined) return pastName || getSpeakerName(undefined, speakerID);
     const known = this.#stageNames.get(speakerID);
     if (known && now - known.time < nameTimeoutMs) return known.name;
     const unnamedTime = this.#unnamedTimes.get(speakerID) ?? now;

@@ -30,9 +30,14 @@ export class AudioBatch {
     [this.#flushTime, this.#timer] = [flushTime, setTimeout(() => this.#flushFrames(), delayMs)];
   }
 
-  #flushFrames() {
+  /** Empties the batch, and returns its frames. */
+  takeFrames() {
     clearTimeout(this.#timer);
     this.#flushTime = Infinity;
-    for (const frame of this.#frames.splice(0)) this.#decodeFrame(frame);
+    return this.#frames.splice(0);
+  }
+
+  #flushFrames() {
+    for (const frame of this.takeFrames()) this.#decodeFrame(frame);
   }
 }

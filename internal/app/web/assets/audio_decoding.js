@@ -1,6 +1,7 @@
 // Decodes one speaker's Opus packets for the mixer, and conceals lost ones.
 
 import { getPageTime } from "./playback_clock.js";
+import { TimeStretcher } from "./time_stretch.js";
 
 export const audioConfig = { codec: "opus", sampleRate: 48_000, numberOfChannels: 2 };
 const maxConcealedMs = 100;
@@ -55,12 +56,15 @@ export class SpeakerAudio {
   #handleBlock;
   /** @type {AudioDecoder | undefined} */
   #decoder;
-  /** @type {{captureTime: number, frameID: number}[]} The packets in the decoder. Browsers disagree on output timestamps. */
+  /** @type {{captureTime: number, frameID: number, rate: number}[]} The packets in the decoder. Browsers disagree on output timestamps. */
   #pendingPackets = [];
   #idleCheckCount = 0;
   #errorCount = 0;
   #errorTime = -Infinity;
   #lastTOC = 0;
+  #rate = 1;
+  /** @type {TimeStretcher | undefined} Exists while the decoded packets have a rate above 1. */
+  #stretcher;
   #nextCaptureTime = -Infinity;
   #concealedMs = maxConcealedMs;
   #concealmentTimer = 0;
@@ -89,12 +93,17 @@ export class SpeakerAudio {
     if (this.isDecoding && ++this.#idleCheckCount >= maxIdleCheckCount) this.#handleError();
   }
 
-  /** Discards the decoder. The next packet gets a new one. */
-  #handleError() {
+  /** Discards the decoder with its packets. The next packet gets a new one. */
+  closeDecoder() {
     if (this.#decoder?.state === "configured") this.#decoder.close();
     this.#decoder = undefined;
     this.#pendingPackets = [];
     this.#idleCheckCount = 0;
+    clearTimeout(this.#concealmentTimer);
+  }
+
+  #handleError() {
+    this.closeDecoder();
     this.#errorCount++;
     this.#errorTime = getPageTime();
   }
@@ -107,17 +116,17 @@ export class SpeakerAudio {
   }
 
   /**
-   * @param {Pick<import("./frame_playback.js").Frame, "data" | "captureTime" | "skippedChunkCount">} frame Its data is not empty.
+   * @param {Pick<import("./frame_playback.js").Frame, "data" | "captureTime" | "skippedChunkCount" | "rate">} frame Its data is not empty.
    * @param {number} frameID
    */
-  addFrame({ data, captureTime, skippedChunkCount }, frameID) {
-    const toleranceMs = getFrameDurationMs(this.#lastTOC) / 2;
+  addFrame({ data, captureTime, skippedChunkCount, rate = 1 }, frameID) {
+    const toleranceMs = getFrameDurationMs(this.#lastTOC) / this.#rate / 2;
     const isConcealed = this.#concealedMs > 0 && captureTime < this.#nextCaptureTime - toleranceMs;
     if (isConcealed) return;
     while (skippedChunkCount > 0 && this.#concealedMs < maxConcealedMs && this.#nextCaptureTime < captureTime - toleranceMs) {
       this.#concealFrame();
     }
-    this.#lastTOC = data[0];
+    [this.#lastTOC, this.#rate] = [data[0], rate];
     this.#concealedMs = 0;
     this.#decodePacket(data, captureTime, frameID);
   }
@@ -136,12 +145,12 @@ export class SpeakerAudio {
   #decodePacket(packet, captureTime, frameID) {
     try {
       this.#decoder ??= this.#createDecoder();
-      this.#pendingPackets.push({ captureTime, frameID });
+      this.#pendingPackets.push({ captureTime, frameID, rate: this.#rate });
       this.#decoder.decode(new EncodedAudioChunk({ type: "key", timestamp: Math.round(1000 * captureTime), data: packet }));
     } catch {
       this.#handleError();
     }
-    this.#nextCaptureTime = captureTime + getPacketDurationMs(packet);
+    this.#nextCaptureTime = captureTime + getPacketDurationMs(packet) / this.#rate;
     clearTimeout(this.#concealmentTimer);
     if (this.#concealedMs >= maxConcealedMs) return;
     const delayMs = this.#clock.getRenderTime(this.#nextCaptureTime) - concealmentLeadMs - getPageTime();
@@ -150,7 +159,7 @@ export class SpeakerAudio {
 
   /** @param {AudioData} audio */
   #sendBlock(audio) {
-    const channels = [0, 1].map((channel) => {
+    const decoded = [0, 1].map((channel) => {
       const samples = new Float32Array(audio.numberOfFrames);
       audio.copyTo(samples, { planeIndex: Math.min(channel, audio.numberOfChannels - 1), format: "f32-planar" });
       return samples;
@@ -158,7 +167,9 @@ export class SpeakerAudio {
     audio.close();
     const packet = this.#pendingPackets.shift();
     if (!packet) return;
-    const { captureTime, frameID } = packet;
+    const { captureTime, frameID, rate } = packet;
+    this.#stretcher = rate > 1 ? (this.#stretcher ?? new TimeStretcher()) : undefined;
+    const channels = this.#stretcher?.shortenBlock(decoded, rate) ?? decoded;
     this.#idleCheckCount = 0;
     if (frameID) this.#errorCount = 0;
     const isSilent = channels.every((samples) => samples.every((sample) => Math.abs(sample) < talkingAmplitude));

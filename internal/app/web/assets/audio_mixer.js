@@ -76,8 +76,19 @@ class AudioMixer extends scope.AudioWorkletProcessor {
     super();
     this.port.onmessage = (/** @type {MessageEvent<MessagePort>} */ { data: workerPort }) => {
       this.#workerPort = workerPort;
-      workerPort.onmessage = (/** @type {MessageEvent<AudioBlock[]>} */ { data }) => data.forEach((block) => this.#addBlock(block));
+      workerPort.onmessage = (/** @type {MessageEvent<AudioBlock[] | null>} */ { data }) => (data ? data.forEach((block) => this.#addBlock(block)) : this.#discardBlocks());
     };
+  }
+
+  /** Fades out, and drops all that has not been rendered. */
+  #discardBlocks() {
+    for (const ring of this.#rings) {
+      const fade = new Float32Array(fadeFrameCount).map((_, index) => ring[(this.#nextFrame + index) % ringFrameCount] * (1 - index / fadeFrameCount));
+      ring.fill(0);
+      fade.forEach((sample, index) => (ring[(this.#nextFrame + index) % ringFrameCount] = sample));
+    }
+    this.#endFrames.clear();
+    this.#pendingBlocks.clear();
   }
 
   /**

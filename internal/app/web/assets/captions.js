@@ -4,6 +4,7 @@ import { createElement, getElement } from "./dom.js";
 import { getCaptionLabel, getChosenLanguage, setChosenLanguage } from "./languages.js";
 import { liveText } from "./live_text.js";
 import { pageLanguage, translate } from "./messages.js";
+import { rewindText } from "./rewind_text.js";
 import { setContent, syncChildren } from "./widgets.js";
 
 const renderIntervalMs = 50;
@@ -36,8 +37,9 @@ export function showCaptions(isUnattended = false) {
   function renderCaptions() {
     clearTimeout(timer);
     if (select.value) timer = setTimeout(renderCaptions, renderIntervalMs);
-    const captions = liveText.listDueCaptions(select.value).slice(-shownCaptionCount).map(({ key, text, speaker = 0 }, index, shown) => {
-      const name = speaker === shown[index - 1]?.speaker ? undefined : captionSpeakerNames.get(speaker);
+    const [source, names] = rewindText.isActive ? [rewindText, rewindText.speakerNames] : [liveText, captionSpeakerNames];
+    const captions = source.listDueCaptions(select.value).slice(-shownCaptionCount).map(({ key, text, speaker = 0 }, index, shown) => {
+      const name = speaker === shown[index - 1]?.speaker ? undefined : names.get(speaker);
       return { key, text: name ? `${name}: ${text}` : text };
     });
     const createLine = () => Object.assign(createElement("p", "", createElement("span", "")), { dir: "auto", lang: select.value });

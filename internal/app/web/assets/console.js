@@ -11,12 +11,13 @@ import { ModerationPanel } from "./console_moderation.js";
 import { runModeratorConsole } from "./console_moderator.js";
 import { MonitorPanel } from "./console_monitor.js";
 import { ReplayPanel } from "./console_replay.js";
+import { RewindPanel } from "./console_rewind.js";
 import { StatisticsPanel } from "./console_statistics.js";
 import { getElement, ignoreRepeatedClicks, setPill, setText, setVisible } from "./dom.js";
 
 ignoreRepeatedClicks((button) => button.matches("#question-pages button"));
 // The other commands that name a target ask for confirmation.
-guardButtons("#speakers button, #languages button, #moderation li button, #sites button.is-small", (label) => showError(`Nothing was sent, since the button moved or changed before your click. It is now “${label}”.`));
+guardButtons("#speakers button, #languages button, #moderation li button, #sites button.is-small, #toggle-rewind", (label) => showError(`Nothing was sent, since the button moved or changed before your click. It is now “${label}”.`));
 await startPage(async (session) => {
   document.title = `${session.title} – console`;
   setText("title", `${session.title} · Console`);
@@ -28,6 +29,7 @@ await startPage(async (session) => {
   const replay = new ReplayPanel(session);
   const moderation = new ModerationPanel(session);
   const languages = new LanguagesPanel();
+  const rewind = new RewindPanel(session);
   const renderLanguages = () => control.state && languages.render(listAdmittedSpeakers(control.state), control.state.phase === "live", control.canModerate() && control.state.phase !== "ended");
   bindCueForm();
   bindFileButton();
@@ -49,6 +51,7 @@ await startPage(async (session) => {
       const speakers = control.canModerate() && state.phase !== "ended" ? listAdmittedSpeakers(state) : [];
       monitor.setState(speakers.length > 0 ? state : undefined);
       renderCueForm(speakers);
+      rewind.render(control.canModerate() && state.phase !== "ended" ? state.rewind : undefined, state.phase === "live");
       setVisible("play-file", control.canModerate() && state.phase !== "ended");
       if (session.role === "producer") replay.setMeetings(hasOwnReplay(state) ? [{ name: session.link_meeting, title: session.title }] : []);
       moderation.speakers = speakers;

@@ -39,6 +39,7 @@ const unknownOutcomeText = "A command may still take effect, so watch the list o
  * @property {string[]} region_names
  * @property {Reason[]} reasons
  * @property {number} max_banner_bytes
+ * @property {number} server_time_ms
  * @property {number | null} expires_in_ms
  * @property {{is_isolated?: boolean}} connectivity
  */

@@ -31,6 +31,7 @@ const notFoundText = "Not found";
  * @property {string} rehearsal
  * @property {number} rehearsal_end
  * @property {boolean} can_rehearse
+ * @property {import("./console_rewind.js").RewindState} [rewind] Missing if the deployment has no rewind.
  */
 
 /** @type {string[]} The latest commands that the page has shown or given. A server refuses a command that overrides a later one. */

@@ -25,7 +25,9 @@ export const frameKinds = /** @type {const} */ (["audio", "main", "thumbnail", "
  * @property {boolean} isKey
  * @property {boolean} isHidden The frame restores a still picture's decoder state: decode it, and do not show it.
  * @property {number} skippedChunkCount The chunks lost since this speaker's previous audio frame, which is one chunk. 0 for video.
- * @property {number} captureTime
+ * @property {boolean} [isJump] The frame has no media. It says that the next ones are from another position.
+ * @property {number} [rate] The speed at which the frame plays. The default is 1.
+ * @property {number} captureTime That of a rewound frame is shifted, so that it is due like a live one.
  * @property {number} playoutDelayMs The time from captureTime until the frame is due.
  * @property {Uint8Array<ArrayBuffer>} data An Opus packet, or an H.264 access unit in Annex B. The receiver owns it.
  *   It is empty in a frame that only shows that a still picture is current.
@@ -41,6 +43,7 @@ export const frameKinds = /** @type {const} */ (["audio", "main", "thumbnail", "
  * @typedef {object} OutputState
  * @property {number} latencyMs
  * @property {boolean} isAwaitingGesture The user has not turned the sound on. Like muting, that is no loss.
+ * @property {boolean} isSuspended A rewind is paused or waits, so the last picture stays.
  * @property {MessagePort} [mixerPort] The input of a new mixer.
  */
 
@@ -70,6 +73,9 @@ export class FramePlayback {
   #isAwaitingGesture = false;
   #isAudioLate = false;
   #lastFrameTime = -Infinity;
+  #jumpTime = -Infinity;
+  /** The last time at which a suspended rewind kept the active speaker's picture current. */
+  #holdTime = -Infinity;
 
   /**
    * @param {PlaybackInput} input
@@ -81,6 +87,7 @@ export class FramePlayback {
     port.onmessage = (/** @type {MessageEvent<OutputState>} */ { data }) => {
       this.#clock.outputLatencyMs = data.latencyMs;
       this.#isAwaitingGesture = data.isAwaitingGesture;
+      if (data.isSuspended) this.#holdPicture();
       if (data.mixerPort) this.#mixerInput.connectMixer(data.mixerPort);
     };
     /** @type {Promise<unknown> | undefined} */
@@ -100,6 +107,7 @@ export class FramePlayback {
 
   /** @param {Frame} frame */
   addFrame(frame) {
+    if (frame.isJump) return this.#discardMedia(frame);
     this.#lastFrameTime = getPageTime();
     this.#clock.playoutDelayMs = frame.playoutDelayMs;
     if (frame.kind !== "audio") return this.#video.addFrame(frame);
@@ -107,6 +115,23 @@ export class FramePlayback {
     // The playout hands over no audio this late, so the worker lacks processor time.
     this.#isAudioLate ||= this.#lastFrameTime > this.#clock.getRenderTime(frame.captureTime);
     this.#batch.addFrame(frame);
+  }
+
+  /** @param {Frame} jump */
+  #discardMedia(jump) {
+    this.#batch.takeFrames();
+    for (const speaker of this.#speakers.values()) speaker.closeDecoder();
+    this.#speakers.clear();
+    this.#mix = new InterpretationMix();
+    this.#mixerInput.discardBlocks();
+    this.#video.addFrame(jump);
+    [this.#jumpTime, this.#holdTime] = [getPageTime(), -Infinity];
+  }
+
+  /** A picture from before the last jump still expires, since a producer may have cut it. */
+  #holdPicture() {
+    const [now, pictureTime] = [getPageTime(), this.#video.tiles[0]?.picture?.time ?? -Infinity];
+    if (pictureTime > this.#jumpTime && (this.#holdTime > pictureTime || now - pictureTime < videoTimeoutMs)) this.#holdTime = now;
   }
 
   /** @param {Frame} frame */
@@ -132,7 +157,10 @@ export class FramePlayback {
   /** @returns {PlaybackReport} */
   #buildReport() {
     const now = getPageTime();
-    const pictures = this.#video.tiles.map(({ picture }) => (picture && now - picture.time < videoTimeoutMs ? { ...picture, ageMs: now - picture.time } : undefined));
+    const pictures = this.#video.tiles.map(({ picture }, index) => {
+      const ageMs = now - Math.max(picture?.time ?? -Infinity, index === 0 ? this.#holdTime : -Infinity);
+      return picture && ageMs < videoTimeoutMs ? { ...picture, ageMs } : undefined;
+    });
     const talkers = [...this.#speakers].filter(([key, { talkTime }]) => key > 0 && now - talkTime < talkingTimeoutMs);
     talkers.sort(([, left], [, right]) => right.talkTime - left.talkTime);
     const isVideoFailing = this.#video.tiles.some((tile) => tile.isFailing && now - tile.inputTime < videoTimeoutMs);

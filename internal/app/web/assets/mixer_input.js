@@ -45,6 +45,13 @@ export class MixerInput {
     if (blocks.length > 0) this.#mixerPort?.postMessage(blocks);
   }
 
+  /** Makes the mixer drop all that it has not rendered. */
+  discardBlocks() {
+    this.#blocks = [];
+    this.#mixerPort?.postMessage(null);
+    this.clearFrames();
+  }
+
   /** Exempts the unconfirmed frames from the count. */
   clearFrames() {
     this.#pollCounts.clear();

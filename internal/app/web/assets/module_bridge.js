@@ -44,9 +44,11 @@ export class ModuleBridge {
     sendMessage: (associationID, address, byteCount) => this.channels?.send(associationID >>> 0, this.#getBytes(address, byteCount)),
     getBufferedAmount: (/** @type {number} */ associationID) => this.channels?.getBufferedAmount(associationID >>> 0) ?? 0,
     /** @type {(...values: number[]) => void} */
-    handleFrame: (handlerIndex, kind, speakerId, channels, isKey, isHidden, skippedChunkCount, captureTime, playoutDelayMs, address, byteCount) => {
+    handleFrame: (handlerIndex, kind, speakerId, channels, isKey, isHidden, isJump, skippedChunkCount, rate, captureTime, playoutDelayMs, address, byteCount) => {
       const data = this.#getBytes(address, byteCount).slice();
-      frameHandlers[handlerIndex]({ kind: frameKinds[kind], speakerId, channels, isKey: isKey !== 0, isHidden: isHidden !== 0, skippedChunkCount, captureTime, playoutDelayMs, data });
+      frameHandlers[handlerIndex]({
+        kind: frameKinds[kind], speakerId, channels, isKey: isKey !== 0, isHidden: isHidden !== 0, isJump: isJump !== 0, skippedChunkCount, rate, captureTime, playoutDelayMs, data,
+      });
     },
   };
 

@@ -25,6 +25,8 @@ const waitMessages = {
 export class PeerSource {
   /** @type {import("./attendee_view.js").MeetingView | undefined} */
   meeting;
+  /** @type {import("./rewind_control.js").RewindStatus | undefined} */
+  rewind;
   interruption = "";
   refusal = "";
   description = "";
@@ -76,6 +78,11 @@ export class PeerSource {
     if (language !== this.#language) this.#sendCommand({ language: (this.#language = language) });
   }
 
+  /** @param {import("./rewind_control.js").RewindCommand} rewind */
+  sendRewindCommand(rewind) {
+    this.#sendCommand({ rewind });
+  }
+
   /** Closes all connections to colleagues, and returns the port for new ones if those are allowed. */
   #replaceLinks() {
     this.#links.abort();
@@ -119,7 +126,7 @@ export class PeerSource {
   #stopWorker() {
     const worker = this.#worker;
     this.#sendCommand({ shouldLeave: true });
-    this.#worker = undefined;
+    this.#worker = this.rewind = undefined;
     this.player.close();
     setTimeout(() => worker?.terminate(), leaveTimeoutMs);
   }
@@ -192,6 +199,7 @@ export class PeerSource {
     }
     this.#configRequestCount = status.config_request_count;
     if (isJoined || status.view.phase === "ended") this.meeting = /** @type {import("./attendee_view.js").MeetingView} */ (status.view);
+    this.rewind = status.rewind;
     this.backupTime = isJoined ? Infinity : Math.min(this.backupTime, getBackupTime());
     this.backupReason = translate("source_no_websocket");
     this.interruption = (isJoined && !status.are_servers_silent) || !this.meeting ? "" : translate("region_silent", { region: this.#regionName });

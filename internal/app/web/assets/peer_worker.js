@@ -18,6 +18,7 @@ import { sampleClock } from "./playback_clock.js";
  * @property {number} [uploadLimit]
  * @property {string} [config]
  * @property {string} [language]
+ * @property {import("./rewind_control.js").RewindCommand} [rewind]
  * @property {boolean} [shouldLeave]
  * @property {{linkPort: MessagePort | undefined}} [restart] Replaces the core, whose links are fixed at its start.
  */
@@ -69,10 +70,11 @@ async function joinMeeting(module, { playback: playbackInput, ...options }) {
   };
   peer = await startCore();
   let selectedLanguage = "";
-  return async ({ uploadLimit, language, config, shouldLeave, restart }) => {
+  return async ({ uploadLimit, language, config, rewind, shouldLeave, restart }) => {
     if (uploadLimit !== undefined) peer.setUploadLimit((options.uploadLimit = uploadLimit));
     if (language !== undefined) peer.setLanguage((selectedLanguage = language));
     if (config !== undefined) peer.setConfig((options.config = config));
+    if (rewind) peer.applyRewindCommand(JSON.stringify(rewind));
     if (shouldLeave || restart) peer.leave();
     if (!restart) return;
     options.linkPort = restart.linkPort;

@@ -35,6 +35,13 @@ type controlState struct {
 	CanRehearse  bool   `json:"can_rehearse"`
 	// IsIsolated is that of Connectivity.
 	IsIsolated bool `json:"is_isolated,omitempty"`
+	// Rewind is nil unless the setting rewind.enabled is true.
+	Rewind *rewindState `json:"rewind,omitempty"`
+}
+
+type rewindState struct {
+	IsOff bool                `json:"is_off"`
+	Cuts  []control.RewindCut `json:"cuts"`
 }
 
 // addReplayCommands inserts the commands on the replay of period, which the installation's log holds, into log by their times.
@@ -66,6 +73,9 @@ func (console *Console) getControlState() (any, error) {
 	}
 	state.Pending, state.SeenIDs = console.getPendingCommands(state.Log), status.ControlHeads
 	state.IsIsolated = console.getConnectivity().IsIsolated
+	if console.Deployment.Settings.Rewind.Enabled {
+		state.Rewind = &rewindState{IsOff: snapshot.IsRewindOff, Cuts: snapshot.RewindCuts}
+	}
 	if console.Rehearsal != nil {
 		state.RehearsalEnd = console.Rehearsal.EndTime.Unix()
 	}

@@ -143,7 +143,7 @@ func (console *Console) serveSession(writer http.ResponseWriter, _ *http.Request
 		"server_urls": console.Deployment.GetServerURLs(), "region_names": console.Deployment.GetRegionNames(),
 		"reasons": statistics.GetReasons(), "max_banner_bytes": control.MaxBannerBytes, "connectivity": console.getConnectivity(),
 		"rebroadcast_source": snapshot.Rebroadcast.Source, "link_meeting": claims.Meeting,
-		"expires_in_ms": httpapi.GetRemainingMs(claims.Expiry, time.Now()),
+		"expires_in_ms": httpapi.GetRemainingMs(claims.Expiry, time.Now()), "server_time_ms": time.Now().UnixMilli(),
 	})
 	return nil
 }

@@ -15,6 +15,7 @@ import (
 	"example.com/meshrelay/internal/app/config"
 	"example.com/meshrelay/internal/app/gateway"
 	"example.com/meshrelay/internal/app/httpapi"
+	"example.com/meshrelay/internal/app/pagepeer/rewindcommand"
 	"example.com/meshrelay/internal/app/web"
 	"example.com/meshrelay/internal/attendee"
 	"example.com/meshrelay/internal/base/clock"
@@ -334,7 +335,7 @@ func (agent *AttendeeAgent) GetState() web.AttendeeState {
 	if state.Token = current.Participant.Token; status.State == attendee.Refused { // One server's refusal is not final.
 		state.Refusal = status.Refusal
 	}
-	state.Language = status.Language
+	state.Language, state.Rewind = status.Language, status.Rewind
 	state.PeerBytes, state.ServerBytes = uint64(status.BytesFromPeers), uint64(status.BytesFromServers)
 	if status.State == attendee.Connecting {
 		state.Interruption = "no server of region " + current.Participant.getRegionName() + " has answered yet"
@@ -358,6 +359,13 @@ func (agent *AttendeeAgent) SetUploadLimit(limit config.UploadLimit) {
 	agent.mutex.Unlock()
 	if current != nil {
 		current.SetUploadLimit(limit)
+	}
+}
+
+// ApplyRewindCommand implements web.AttendeeAgent.
+func (agent *AttendeeAgent) ApplyRewindCommand(command rewindcommand.Command) {
+	if current := agent.GetAttendee(); current != nil {
+		current.host.Call(func(now clock.Instant) { command.ApplyTo(now, current.machine) })
 	}
 }
 

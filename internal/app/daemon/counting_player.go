@@ -3,6 +3,7 @@ package daemon
 import (
 	"time"
 
+	"example.com/meshrelay/internal/attendee/rewind"
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/protocol/livetext"
 	"example.com/meshrelay/internal/protocol/media"
@@ -61,6 +62,14 @@ func (counter *countingPlayer) NoteAudioArrival(now clock.Instant, stream media.
 func (counter *countingPlayer) SetReducedQuality(now clock.Instant, isReduced bool) {
 	for _, player := range counter.players {
 		player.SetReducedQuality(now, isReduced)
+	}
+}
+
+func (counter *countingPlayer) HandleJump(now clock.Instant) {
+	for _, player := range counter.players {
+		if rewindPlayer, canRewind := player.(rewind.Player); canRewind {
+			rewindPlayer.HandleJump(now)
+		}
 	}
 }
 

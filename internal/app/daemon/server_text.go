@@ -65,8 +65,8 @@ func (process *Server) mountText() {
 		PublishSpeakerItems: func(items []livetext.Item) {
 			process.IngestHost.Post(func(now clock.Instant) { process.Machines.Ingest.SetSpeakerText(now, items) })
 		},
-		GetQueuedDuration: process.getQueuedDuration,
-		ID:                loaded.ID, SigningKey: loaded.Secrets.SigningKey,
+		GetQueuedDuration: process.getQueuedDuration, IsRewindEnabled: loaded.Deployment.Settings.Rewind.Enabled,
+		ID: loaded.ID, SigningKey: loaded.Secrets.SigningKey,
 		ReserveResponse: func(byteCount int, isTLS bool) bool {
 			return process.Machines.ReserveResponse(native.ReadClock(), byteCount, isTLS)
 		},

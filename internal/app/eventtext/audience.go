@@ -61,12 +61,20 @@ func (service *Service) admitAttendee(limit rateLimit, handle endpoint) endpoint
 		if err := service.limits.admitRequest(native.ReadClock(), limit, current.claims.Subject); err != nil {
 			return nil, err
 		}
-		if !service.config.ReserveResponse(responseBytes, current.request.TLS != nil) {
-			service.limits.refundRequest(limit, current.claims.Subject)
-			return nil, httpapi.NewProblem(http.StatusServiceUnavailable, "the server's egress budget is in use")
+		if err := service.reserveResponse(current, limit, responseBytes); err != nil {
+			return nil, err
 		}
 		return handle(current)
 	}
+}
+
+// reserveResponse debits byteCount to the egress budget. If that refuses, the request does not count against limit.
+func (service *Service) reserveResponse(current call, limit rateLimit, byteCount int) error {
+	if service.config.ReserveResponse(byteCount, current.request.TLS != nil) {
+		return nil
+	}
+	service.limits.refundRequest(limit, current.claims.Subject)
+	return httpapi.NewProblem(http.StatusServiceUnavailable, "the server's egress budget is in use")
 }
 
 func (service *Service) postQuestion(current call) (any, error) {

@@ -35,6 +35,8 @@ type Config struct {
 	SigningKey ed25519.PrivateKey
 	Meeting    string
 	Store      *textlog.Store
+	// IsRewindEnabled is the setting rewind.enabled.
+	IsRewindEnabled bool
 	// GetControl returns the state of Meeting, or nil while the server starts or rehearses. It must be cheap.
 	GetControl func() *control.Snapshot
 	// IsResuming is the argument of httpapi.DelayRequest. It must be cheap.
@@ -66,6 +68,8 @@ type Service struct {
 	cursor textlog.Cursor
 	// captionControl is the state by which board judges the captions.
 	captionControl *control.Snapshot
+	// captionLists is a cache for rewinding attendees, by language.
+	captionLists map[string]captionList
 	// guestSigners holds the board.GuestSigners of board.
 	guestSigners atomic.Value
 }
@@ -103,6 +107,7 @@ func (service *Service) Mount(mux *http.ServeMux) {
 		"POST /api/audience/questions": service.admitAttendee(questionLimit, service.postQuestion),
 		"POST /api/audience/votes":     service.admitAttendee(voteLimit, service.postVote),
 		"POST /api/audience/replies":   service.admitAttendee(replyLimit, service.replyToInvitation),
+		"POST /api/audience/rewind":    service.readRewindText,
 	} {
 		handler := service.newHandler(handle, auth.Attendee, auth.Captioner, auth.Producer)
 		mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
@@ -173,7 +178,7 @@ func (service *Service) useBoard(use func(state *board.Board) error) error {
 }
 
 func (service *Service) resetBoard() {
-	service.board, service.captionControl = board.New(), nil
+	service.board, service.captionControl, service.captionLists = board.New(), nil, map[string]captionList{}
 	for _, region := range service.config.Deployment.Regions {
 		for _, server := range region.IterateServers() {
 			service.board.Servers = append(service.board.Servers, server.Name)

@@ -22,10 +22,13 @@ type AgentPlayer struct {
 // PlayFrame implements media.Player.
 func (player *AgentPlayer) PlayFrame(now clock.Instant, frame *media.PlayedFrame) {
 	player.pages.SendFrame(frame, native.ReadClock)
-	if frame.Header.Language == media.OriginalLanguage { // A WHEP player cannot lower the original.
+	if frame.Header.Language == media.OriginalLanguage && frame.RewindRate == 0 { // A WHEP player can neither lower the original nor rewind.
 		player.Fanout.PlayFrame(now, frame)
 	}
 }
+
+// HandleJump implements rewind.Player.
+func (player *AgentPlayer) HandleJump(clock.Instant) { player.pages.SendJump(native.ReadClock) }
 
 // GetAudioLead implements playout.BufferingPlayer. A WHEP viewer plays audio on arrival, so it permits no lead.
 func (player *AgentPlayer) GetAudioLead() time.Duration {

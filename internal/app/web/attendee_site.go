@@ -12,6 +12,8 @@ import (
 	"example.com/meshrelay/internal/app/config"
 	"example.com/meshrelay/internal/app/gateway"
 	"example.com/meshrelay/internal/app/httpapi"
+	"example.com/meshrelay/internal/app/pagepeer/rewindcommand"
+	"example.com/meshrelay/internal/attendee/rewind"
 	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/media"
@@ -33,6 +35,7 @@ type AttendeeState struct {
 	PeerBytes, ServerBytes uint64
 	UploadLimit            config.UploadLimit
 	Language               media.Language
+	Rewind                 rewind.Status
 }
 
 // AttendeeAgent is the program behind the attendee page. Its methods are safe for concurrent use.
@@ -52,6 +55,7 @@ type AttendeeAgent interface {
 	SetUploadLimit(limit config.UploadLimit)
 	// SetLanguage selects the interpreter for the current meeting.
 	SetLanguage(language media.Language)
+	ApplyRewindCommand(command rewindcommand.Command)
 }
 
 type agentEvent struct {
@@ -60,6 +64,8 @@ type agentEvent struct {
 	Language     media.Language     `json:"language"`
 	// PeerShare is the share of the recently received bytes that came from other attendees.
 	PeerShare float64 `json:"peer_share"`
+	// Rewind is nil while the agent has WHEP viewers, who share its playout and must stay live.
+	Rewind *rewind.Status `json:"rewind,omitempty"`
 }
 
 type attendeeSite struct {
@@ -87,6 +93,7 @@ func NewAttendeeSite(agent AttendeeAgent, webRTC *gateway.Gateway, player *Agent
 	mux.Handle("POST /api/speak", httpapi.HandlerFunc(site.serveSpeak))
 	mux.Handle("POST /api/sharing", httpapi.HandlerFunc(site.serveSharing))
 	mux.Handle("POST /api/language", httpapi.HandlerFunc(site.serveLanguage))
+	mux.Handle("POST /api/rewind", httpapi.HandlerFunc(site.serveRewind))
 	mux.Handle("GET /api/traffic", httpapi.HandlerFunc(site.serveTraffic))
 	mux.Handle("GET /api/events", httpapi.HandlerFunc(site.serveEvents))
 	mux.Handle("GET /api/frames", httpapi.HandlerFunc(site.serveFrames))
@@ -258,6 +265,22 @@ func (site *attendeeSite) serveLanguage(writer http.ResponseWriter, request *htt
 	return nil
 }
 
+func (site *attendeeSite) serveRewind(writer http.ResponseWriter, request *http.Request) error {
+	if err := site.authorizeJoined(request); err != nil {
+		return err
+	}
+	var command rewindcommand.Command
+	if err := httpapi.ReadJSON(writer, request, &command); err != nil {
+		return err
+	}
+	if site.player.HasViewers() {
+		return httpapi.NewProblem(http.StatusConflict, "the agent has a WHEP viewer, expected only pages for a rewind")
+	}
+	site.agent.ApplyRewindCommand(command)
+	httpapi.WriteJSON(writer, struct{}{})
+	return nil
+}
+
 func (site *attendeeSite) serveTraffic(writer http.ResponseWriter, request *http.Request) error {
 	if err := site.authorizeJoined(request); err != nil {
 		return err
@@ -278,6 +301,9 @@ func (site *attendeeSite) serveEvents(writer http.ResponseWriter, request *http.
 		state, err := site.getJoinedState(request)
 		peerShare := meter.updateShare(time.Now(), &state)
 		agent := &agentEvent{Interruption: state.Interruption, UploadLimit: state.UploadLimit, Language: state.Language, PeerShare: peerShare}
+		if !site.player.HasViewers() {
+			agent.Rewind = &state.Rewind
+		}
 		return viewerEvent{View: state.View, Text: text.getUpdates(nil), Agent: agent}, err
 	})
 }
@@ -300,6 +326,7 @@ func (site *attendeeSite) serveFrames(writer http.ResponseWriter, request *http.
 
 func (site *attendeeSite) authorizeViewer(request *http.Request) (gateway.SubscribeFunc, error) {
 	return func(viewer *gateway.Viewer) (gateway.Subscription, error) {
+		defer site.agent.ApplyRewindCommand(rewindcommand.Command{IsLive: true})
 		return site.player.AddViewer(viewer).AddCleanup(site.agent.HoldMeeting()), nil
 	}, site.authorizeJoined(request)
 }

@@ -18,6 +18,7 @@ import (
 	"example.com/meshrelay/internal/app/config"
 	"example.com/meshrelay/internal/app/gateway"
 	"example.com/meshrelay/internal/app/httpapi"
+	"example.com/meshrelay/internal/app/pagepeer/rewindcommand"
 	"example.com/meshrelay/internal/app/web"
 	"example.com/meshrelay/internal/base/suite"
 	"example.com/meshrelay/internal/driver/native"
@@ -120,6 +121,8 @@ func (test *fixture) Join(_ context.Context, token, _ string) error {
 
 func (test *fixture) HoldMeeting() func()                 { return func() {} }
 func (test *fixture) GetState() web.AttendeeState         { return test.state }
+func (*fixture) ApplyRewindCommand(rewindcommand.Command) {}
+
 func (test *fixture) SetLanguage(language media.Language) { test.state.Language = language }
 
 func (test *fixture) SetUploadLimit(limit config.UploadLimit) { test.state.UploadLimit = limit }

@@ -12,6 +12,7 @@ import (
 
 	"example.com/meshrelay/internal/app/config"
 	"example.com/meshrelay/internal/app/gateway"
+	"example.com/meshrelay/internal/app/pagepeer/rewindcommand"
 	"example.com/meshrelay/internal/app/web"
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/base/suite"
@@ -206,6 +207,8 @@ func (relay *directRelay) GetState() (state web.AttendeeState) {
 	relay.update(func() { state = relay.attendeeState })
 	return state
 }
+
+func (*directRelay) ApplyRewindCommand(rewindcommand.Command) {}
 
 func (relay *directRelay) SetLanguage(language media.Language) {
 	relay.update(func() { relay.attendeeState.Language = language })

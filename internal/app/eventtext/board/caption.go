@@ -54,6 +54,15 @@ type Caption struct {
 	Source string `json:"source,omitempty"`
 	// AudioMs is the time from StartTime to the end of the audio that Text stems from, or 0 if that is unknown. Unlike LastWordMs, it is no estimate.
 	AudioMs int64 `json:"audio_ms,omitempty"`
+
+	// wholeCaption is the current post of the ID, if ListCaptions has derived this caption from it.
+	wholeCaption *Caption
+}
+
+// GetSpeechSpan returns the times between which the words of Text were spoken. A stage has those of its whole caption.
+func (caption *Caption) GetSpeechSpan() (start, end time.Time) {
+	whole := cmp.Or(caption.wholeCaption, caption)
+	return time.UnixMilli(min(caption.StartTime, whole.StartTime)), time.UnixMilli(max(caption.GetSpeechEndTime(), whole.GetSpeechEndTime()))
 }
 
 // GetSpeechEndTime returns the latest time at which Text can have been spoken. With AudioMs, a mute while the recognizer

@@ -102,10 +102,12 @@ func (posts *cue) listStages() (stages []*Caption) {
 			continue
 		}
 		nextStartTime := startTime + elapsedMs
+		stage.wholeCaption = current
 		stage.StartTime, stage.PostTime, stage.DurationMs = startTime, startTime, min(stage.getExpiryTime(), nextStartTime)-startTime
 		stages, first, startTime = append(stages, &stage), next, nextStartTime
 	}
 	last := *current
+	last.wholeCaption = current
 	if len(stages) > 0 || hasWordTimes {
 		last.StartTime = startTime
 	}

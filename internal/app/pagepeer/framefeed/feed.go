@@ -30,6 +30,10 @@ type Frame struct {
 	PlayoutDelay time.Duration
 	// IsHidden is true for a frame that only restores a decoder's state.
 	IsHidden bool
+	// IsJump is true for a frame without media, which tells the page to drop what it has not played.
+	IsJump bool
+	// Rate is the speed at which the frame plays. It is 1 for a live one.
+	Rate float64
 	// SkippedChunkCount is the number of audio chunks lost just before this one.
 	SkippedChunkCount int
 	// Data is empty in a frame that only shows that a still picture is current.
@@ -47,7 +51,7 @@ type channelState struct {
 	isInterleaved bool
 }
 
-// Feed implements playout.BufferingPlayer.
+// Feed implements playout.BufferingPlayer and rewind.Player.
 type Feed struct {
 	// HandleFrame receives the frames in decoding order. It must not modify Frame.Data.
 	HandleFrame func(frame Frame)
@@ -66,6 +70,7 @@ func (feed *Feed) PlayFrame(_ clock.Instant, played *media.PlayedFrame) {
 		return
 	}
 	frame := Frame{Stream: played.Stream, Header: played.Header, CaptureTime: played.CaptureTime, PlayoutDelay: played.PlayoutDelay, Data: slices.Concat(played.Payloads...)}
+	frame.Rate = max(played.RewindRate, 1)
 	if played.Stream.Kind == media.Audio {
 		if frame.SkippedChunkCount = played.Skip.GetChunkCount(); played.Header.Language != media.OriginalLanguage {
 			frame.Channel = interpreterChannel
@@ -96,6 +101,12 @@ func (feed *Feed) PlayFrame(_ clock.Instant, played *media.PlayedFrame) {
 			feed.HandleFrame(next)
 		}
 	}
+}
+
+// HandleJump implements rewind.Player. Video resumes at a key frame, and losses of the previous position no longer count.
+func (feed *Feed) HandleJump(now clock.Instant) {
+	feed.channels, feed.lostAudioCount = [media.ChannelCount]channelState{}, 0
+	feed.HandleFrame(Frame{IsJump: true, CaptureTime: now})
 }
 
 // isPictureOutdated reports whether another quality has shown a later picture than frame. That happens at a change of

@@ -112,6 +112,16 @@ func (hub *Hub) HasPages() bool {
 
 // SendFrame queues played for every page. readClock returns the time on the clock of played.CaptureTime.
 func (hub *Hub) SendFrame(played *media.PlayedFrame, readClock func() clock.Instant) {
+	hub.queueMessages(readClock, func(feed *framefeed.Feed) { feed.PlayFrame(readClock(), played) })
+}
+
+// SendJump is rewind.Player.HandleJump for every page.
+func (hub *Hub) SendJump(readClock func() clock.Instant) {
+	hub.queueMessages(readClock, func(feed *framefeed.Feed) { feed.HandleJump(readClock()) })
+}
+
+// queueMessages queues the frames that callFeed causes, for each page that is not blocked.
+func (hub *Hub) queueMessages(readClock func() clock.Instant, callFeed func(feed *framefeed.Feed)) {
 	hub.mutex.Lock()
 	defer hub.mutex.Unlock()
 	for _, target := range hub.pages {
@@ -120,7 +130,7 @@ func (hub *Hub) SendFrame(played *media.PlayedFrame, readClock func() clock.Inst
 		}
 		var messages [][]byte
 		target.feed.HandleFrame = func(frame framefeed.Frame) { messages = append(messages, encodeFrame(frame, readClock)) }
-		target.feed.PlayFrame(readClock(), played)
+		callFeed(&target.feed)
 		if len(messages) > 0 {
 			target.queue <- messages
 		}

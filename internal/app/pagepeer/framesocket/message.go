@@ -22,6 +22,8 @@ type frameHeader struct {
 	// converts it on arrival, so a step of that clock affects only the frames in transit.
 	CaptureUnixMilliseconds  float64
 	PlayoutDelayMilliseconds float64
+	Rate                     float32
+	IsJump                   bool
 }
 
 func encodeFrame(frame framefeed.Frame, readClock func() clock.Instant) []byte {
@@ -31,6 +33,7 @@ func encodeFrame(frame framefeed.Frame, readClock func() clock.Instant) []byte {
 		Kind: uint8(frame.Stream.Kind), ChannelNumber: uint8(bits.Len16(uint16(frame.Channel))), IsKey: frame.Header.IsKey, IsHidden: frame.IsHidden,
 		Speaker: uint16(frame.Stream.Speaker), SkippedChunkCount: uint16(min(frame.SkippedChunkCount, math.MaxUint16)),
 		CaptureUnixMilliseconds: float64(captureTime.UnixMicro()) / 1000, PlayoutDelayMilliseconds: 1000 * frame.PlayoutDelay.Seconds(),
+		Rate: float32(frame.Rate), IsJump: frame.IsJump,
 	})
 	return append(header, frame.Data...)
 }

@@ -20,7 +20,11 @@ function storeUploadLimit(limit) {
 
 /** @extends {EndpointSource<AgentPlayer | ReturnType<typeof createWhepPlayer>>} */
 export class AgentSource extends EndpointSource {
+  /** @type {import("./rewind_control.js").RewindStatus | undefined} */
+  rewind;
   #traffic = "";
+  /** Keeps the commands in order. */
+  #lastRewindRequest = Promise.resolve();
   /** Why the page does not decode the frames itself, or empty. */
   #whepReason;
   #showUploadLimit;
@@ -66,6 +70,11 @@ export class AgentSource extends EndpointSource {
     postJSON("/api/language", { language }).catch(() => {}); // The agent's next event shows that it lacks the language.
   }
 
+  /** @param {import("./rewind_control.js").RewindCommand} command */
+  sendRewindCommand(command) {
+    this.#lastRewindRequest = this.#lastRewindRequest.then(() => postJSON("/api/rewind", command)).catch(() => {}); // The next event shows the state.
+  }
+
   /** @param {AbortSignal} signal */
   async watch(signal) {
     signal.addEventListener("abort", () => this.player instanceof AgentPlayer && this.player.close());
@@ -73,6 +82,7 @@ export class AgentSource extends EndpointSource {
     let hasAnswered = false;
     const handleEvent = (/** @type {import("./whep_source.js").StreamEvent} */ { agent }) => {
       if (!agent) return;
+      this.rewind = this.#whepReason ? undefined : agent.rewind;
       this.#traffic = agent.peer_share > 0 ? translate("source_peers", { share: formatPercent(agent.peer_share) }) : translate("source_server");
       this.backupTime = agent.interruption ? Math.min(this.backupTime, getBackupTime()) : Infinity;
       this.backupReason = translate("agent_no_server");

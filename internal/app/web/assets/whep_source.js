@@ -36,7 +36,7 @@ const trialMediaTimeoutMs = 3000;
  * @property {import("./live_text.js").TextUpdate[]} [text]
  * @property {number} [protocol_version]
  * @property {boolean} [is_isolated] The server may lack commands and media that other servers have.
- * @property {{interruption: string, upload_limit: string, language: string, peer_share: number}} [agent]
+ * @property {{interruption: string, upload_limit: string, language: string, peer_share: number, rewind?: import("./rewind_control.js").RewindStatus}} [agent]
  */
 
 /**

@@ -45,10 +45,7 @@ func (service *Service) Run(ctx context.Context) {
 	service.repeatWhileReady(ctx, captionInterval, func(snapshot *control.Snapshot) {
 		hadItems, hasSpeakerUpdate := len(items) > 0, false
 		_ = service.useBoard(func(state *board.Board) error {
-			if snapshot != service.captionControl {
-				service.captionControl = snapshot
-				state.JudgeCaptions(snapshot.WasRestricted)
-			}
+			service.judgeCaptions(state, snapshot)
 			if time.Since(totalsTime) >= totalsInterval {
 				service.confirmTotals(state)
 				totalsTime = time.Now()
@@ -72,6 +69,14 @@ func (service *Service) Run(ctx context.Context) {
 			service.config.PublishSpeakerItems(speakerItems)
 		}
 	})
+}
+
+// judgeCaptions needs the mutex.
+func (service *Service) judgeCaptions(state *board.Board, snapshot *control.Snapshot) {
+	if snapshot != service.captionControl {
+		service.captionControl = snapshot
+		state.JudgeCaptions(snapshot.WasRestricted)
+	}
 }
 
 // repeatWhileReady calls step at interval while the meeting has a log, and that and the control state have caught up.

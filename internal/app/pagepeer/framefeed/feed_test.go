@@ -78,3 +78,25 @@ func TestPictureNeverGoesBackward(t *testing.T) {
 		t.Errorf("the shown frames have the times %v, expected %v", shownTimes, expected)
 	}
 }
+
+func TestJumpRestartsTheVideoAtAKeyFrameAndForgetsLosses(t *testing.T) {
+	var lines []string
+	feed := framefeed.Feed{HandleFrame: func(frame framefeed.Frame) {
+		lines = append(lines, fmt.Sprintf("%s jump=%t hidden=%t rate=%v", frame.Data, frame.IsJump, frame.IsHidden, frame.Rate))
+	}}
+	playFrame := func(name string, counter uint32, channel media.ChannelSet, rate float64) {
+		feed.PlayFrame(1, &media.PlayedFrame{
+			Stream: media.StreamID{Speaker: 1, Kind: media.MainVideo}, FirstCounter: counter, Channels: channel, CaptureTime: clock.Instant(counter),
+			Header: media.Header{Codec: media.H264, IsKey: name == "key"}, Payloads: [][]byte{[]byte(name)}, RewindRate: rate,
+		})
+	}
+	playFrame("key", 7, media.MainChannel, 0)
+	feed.ReportLoss(3, false)
+	feed.HandleJump(1)
+	playFrame("delta", 8, media.MainChannel, 1.5)
+	playFrame("key", 2, media.FallbackChannel, 1.5)
+	expected := []string{"key jump=false hidden=false rate=1", " jump=true hidden=false rate=0", "key jump=false hidden=false rate=1.5"}
+	if hasLoss := feed.TakeLoss(media.Audio); !slices.Equal(lines, expected) || hasLoss {
+		t.Errorf("frames are %q and TakeLoss is %t, expected %q and false", lines, hasLoss, expected)
+	}
+}

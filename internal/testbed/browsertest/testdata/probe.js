@@ -42,6 +42,7 @@ const observedTracks = new WeakSet();
 window.probe = {
   getTime,
   readSamples,
+  samplePicture,
   /** The frequencies to detect, and the number of 10 ms blocks that each was heard in. */
   toneBlockCounts: {},
   /** The number of blocks with any sound. */

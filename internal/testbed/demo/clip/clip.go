@@ -78,9 +78,13 @@ func readFile(name string) []byte {
 
 // Play passes the frames of the clip at index to publish in real time, in a loop, until ctx ends.
 func Play(ctx context.Context, index int, readClock func() clock.Instant, publish func(frame media.Frame)) {
+	PlayFrames(ctx, LoadFrames(index), readClock, publish)
+}
+
+// PlayFrames is Play for frames that are ordered by an Offset below Duration.
+func PlayFrames(ctx context.Context, frames []Frame, readClock func() clock.Instant, publish func(frame media.Frame)) {
 	// Frames that a stalled process has missed by more than this are dropped up to the next key frame.
 	const maxLag = 200 * time.Millisecond
-	frames := LoadFrames(index)
 	var isDecodable [media.KindCount]bool
 	for loopStart := readClock(); ; loopStart = loopStart.Add(Duration) {
 		for _, frame := range frames {

@@ -39,6 +39,14 @@ func TestAudioIsMixedOnScheduleAndConcealed(t *testing.T) {
 	tester.waitForTrue(fmt.Sprintf(hasBlocks, 15))
 }
 
+func TestJoinedOpusPacketsDecodeToTheSameSamples(t *testing.T) {
+	t.Parallel()
+	actual := getValue[[3]int](startBrowser(t).openPage(startDirectRelay(t).attendeeURL, playbackScript), "playback.decodeTogether()")
+	if actual[0] > 3 || actual[1] != 0 || actual[2] < 300 {
+		t.Errorf("%d calls decoded 240 ms, %d samples differ, and the longest packet has %d bytes, expected at most 3, none, and a length of two bytes", actual[0], actual[1], actual[2])
+	}
+}
+
 func TestMixerPlaysNoLateAudioAfterAStall(t *testing.T) {
 	t.Parallel()
 	tester := startBrowser(t).openPage(startDirectRelay(t).attendeeURL, playbackScript)

@@ -1,5 +1,6 @@
 // Decodes one speaker's Opus packets for the mixer, and conceals lost ones.
 
+import { countJoinablePackets, getFrameDurationMs, getPacketDurationMs, joinPackets } from "./opus_packets.js";
 import { getPageTime } from "./playback_clock.js";
 import { TimeStretcher } from "./time_stretch.js";
 
@@ -33,20 +34,7 @@ export async function checkAudioDecoder() {
   }
 }
 
-/**
- * Returns the duration of each frame of an Opus packet (RFC 6716, section 3.1).
- * @param {number} toc The packet's first byte.
- */
-function getFrameDurationMs(toc) {
-  const config = toc >> 3;
-  if (config < 12) return [10, 20, 40, 60][config & 3];
-  return config < 16 ? [10, 20][config & 1] : [2.5, 5, 10, 20][config & 3];
-}
-
-/** @param {Uint8Array} packet */
-function getPacketDurationMs(packet) {
-  return getFrameDurationMs(packet[0]) * [1, 2, 2, packet[1] & 0x3f][packet[0] & 3];
-}
+/** @typedef {{data: Uint8Array, captureTime: number, frameID: number, rate: number}} AudioPacket */
 
 export class SpeakerAudio {
   /** The page time of the last audible block. */
@@ -56,8 +44,10 @@ export class SpeakerAudio {
   #handleBlock;
   /** @type {AudioDecoder | undefined} */
   #decoder;
-  /** @type {{captureTime: number, frameID: number, rate: number}[]} The packets in the decoder. Browsers disagree on output timestamps. */
-  #pendingPackets = [];
+  /** @type {AudioPacket[]} Those of the current task. */
+  #queuedPackets = [];
+  /** @type {AudioPacket[][]} The packets of each chunk in the decoder. Browsers disagree on output timestamps. */
+  #pendingChunks = [];
   #idleCheckCount = 0;
   #errorCount = 0;
   #errorTime = -Infinity;
@@ -85,7 +75,7 @@ export class SpeakerAudio {
   }
 
   get isDecoding() {
-    return this.#pendingPackets.length > 0;
+    return this.#pendingChunks.length > 0;
   }
 
   /** Replaces a decoder that hangs. Call it at regular intervals. */
@@ -97,7 +87,7 @@ export class SpeakerAudio {
   closeDecoder() {
     if (this.#decoder?.state === "configured") this.#decoder.close();
     this.#decoder = undefined;
-    this.#pendingPackets = [];
+    [this.#queuedPackets, this.#pendingChunks] = [[], []];
     this.#idleCheckCount = 0;
     clearTimeout(this.#concealmentTimer);
   }
@@ -110,7 +100,7 @@ export class SpeakerAudio {
 
   #createDecoder() {
     /** @type {AudioDecoder} */
-    const decoder = new AudioDecoder({ output: (audio) => this.#sendBlock(audio), error: () => decoder === this.#decoder && this.#handleError() });
+    const decoder = new AudioDecoder({ output: (audio) => this.#handleOutput(audio), error: () => decoder === this.#decoder && this.#handleError() });
     decoder.configure(audioConfig);
     return decoder;
   }
@@ -128,13 +118,13 @@ export class SpeakerAudio {
     }
     [this.#lastTOC, this.#rate] = [data[0], rate];
     this.#concealedMs = 0;
-    this.#decodePacket(data, captureTime, frameID);
+    this.#queuePacket(data, captureTime, frameID);
   }
 
   /** A frame of length 0 makes the decoder extrapolate. An empty chunk would close it. */
   #concealFrame() {
     this.#concealedMs += getFrameDurationMs(this.#lastTOC);
-    this.#decodePacket(Uint8Array.of(this.#lastTOC & 0xfc), this.#nextCaptureTime, 0);
+    this.#queuePacket(Uint8Array.of(this.#lastTOC & 0xfc), this.#nextCaptureTime, 0);
   }
 
   /**
@@ -142,35 +132,54 @@ export class SpeakerAudio {
    * @param {number} captureTime
    * @param {number} frameID
    */
-  #decodePacket(packet, captureTime, frameID) {
-    try {
-      this.#decoder ??= this.#createDecoder();
-      this.#pendingPackets.push({ captureTime, frameID, rate: this.#rate });
-      this.#decoder.decode(new EncodedAudioChunk({ type: "key", timestamp: Math.round(1000 * captureTime), data: packet }));
-    } catch {
-      this.#handleError();
-    }
+  #queuePacket(packet, captureTime, frameID) {
+    if (this.#queuedPackets.push({ data: packet, captureTime, frameID, rate: this.#rate }) === 1) queueMicrotask(() => this.#submitPackets());
     this.#nextCaptureTime = captureTime + getPacketDurationMs(packet) / this.#rate;
+  }
+
+  /** Decodes the queued packets with as few calls as possible, since each is a round trip to another thread. */
+  #submitPackets() {
+    try {
+      while (this.#queuedPackets.length > 0) {
+        const packets = this.#queuedPackets.splice(0, countJoinablePackets(this.#queuedPackets.map(({ data }) => data)));
+        this.#decoder ??= this.#createDecoder();
+        this.#pendingChunks.push(packets);
+        this.#decoder.decode(new EncodedAudioChunk({ type: "key", timestamp: Math.round(1000 * packets[0].captureTime), data: joinPackets(packets.map(({ data }) => data)) }));
+      }
+    } catch {
+      return this.#handleError();
+    }
     clearTimeout(this.#concealmentTimer);
-    if (this.#concealedMs >= maxConcealedMs) return;
+    if (this.#concealedMs >= maxConcealedMs || !this.#decoder) return;
     const delayMs = this.#clock.getRenderTime(this.#nextCaptureTime) - concealmentLeadMs - getPageTime();
     this.#concealmentTimer = setTimeout(() => this.#concealFrame(), delayMs);
   }
 
   /** @param {AudioData} audio */
-  #sendBlock(audio) {
-    const decoded = [0, 1].map((channel) => {
+  #handleOutput(audio) {
+    const channels = [0, 1].map((channel) => {
       const samples = new Float32Array(audio.numberOfFrames);
       audio.copyTo(samples, { planeIndex: Math.min(channel, audio.numberOfChannels - 1), format: "f32-planar" });
       return samples;
     });
     audio.close();
-    const packet = this.#pendingPackets.shift();
-    if (!packet) return;
-    const { captureTime, frameID, rate } = packet;
+    this.#idleCheckCount = 0;
+    const packets = this.#pendingChunks[0] ?? [];
+    const frameCount = channels[0].length / packets.length;
+    for (let index = 0; packets.length > 0; index += frameCount) {
+      const [packet] = packets.splice(0, 1);
+      if (packets.length === 0) this.#pendingChunks.shift();
+      this.#sendBlock(packet, channels.map((samples) => samples.subarray(index, index + frameCount)));
+    }
+  }
+
+  /**
+   * @param {AudioPacket} packet
+   * @param {Float32Array[]} decoded
+   */
+  #sendBlock({ captureTime, frameID, rate }, decoded) {
     this.#stretcher = rate > 1 ? (this.#stretcher ?? new TimeStretcher()) : undefined;
     const channels = this.#stretcher?.shortenBlock(decoded, rate) ?? decoded;
-    this.#idleCheckCount = 0;
     if (frameID) this.#errorCount = 0;
     const isSilent = channels.every((samples) => samples.every((sample) => Math.abs(sample) < talkingAmplitude));
     const sendTime = getPageTime();

@@ -34,11 +34,11 @@ async function createMixer() {
 }
 
 /** Returns 20 ms Opus packets of a tone. */
-async function encodeTone(packetCount) {
+async function encodeTone(packetCount, bitrate) {
   const packets = [];
   const output = (chunk) => chunk.copyTo((packets[packets.length] = new Uint8Array(chunk.byteLength)));
   const encoder = new AudioEncoder({ output, error: reportError });
-  encoder.configure({ codec: "opus", sampleRate: 48000, numberOfChannels: 1 });
+  encoder.configure({ codec: "opus", sampleRate: 48000, numberOfChannels: 1, bitrate });
   const data = Float32Array.from({ length: packetCount * blockFrameCount }, (_, index) => 0.3 * Math.sin(index / 10));
   encoder.encode(new AudioData({ format: "f32", sampleRate: 48000, numberOfChannels: 1, numberOfFrames: data.length, timestamp: 0, data }));
   await encoder.flush();
@@ -155,6 +155,29 @@ window.playback = {
       speaker.addFrame({ data, captureTime: startTime + 20 * index, skippedChunkCount: index === 12 ? 2 : 0 });
     }
     playback.blocks = blocks;
+  },
+
+  /** Returns the decoder's calls for 12 packets of two lengths that arrive together, and the samples that differ from those of 12 calls, and the longest packet. */
+  async decodeTogether() {
+    const [{ SpeakerAudio }, packets] = await Promise.all([import("/assets/audio_decoding.js"), encodeTone(12, 200_000)]);
+    packets[4] = packets[4].subarray(0, 100);
+    const { decode } = AudioDecoder.prototype;
+    let callCount = 0;
+    AudioDecoder.prototype.decode = function (chunk) {
+      callCount++;
+      decode.call(this, chunk);
+    };
+    const decodePackets = (isSeparate) => new Promise(async (resolve) => {
+      const samples = [];
+      const speaker = new SpeakerAudio(1, { getRenderTime: () => probe.getTime() + 600_000 }, ({ channels }) => samples.push(...channels[0]) === 12 * blockFrameCount && resolve(samples));
+      for (const [index, data] of packets.entries()) {
+        speaker.addFrame({ data, captureTime: 20 * index, skippedChunkCount: 0 });
+        if (isSeparate) await new Promise((resume) => setTimeout(resume));
+      }
+    });
+    const expected = await decodePackets(true);
+    const actual = await decodePackets(false);
+    return [callCount - 12, actual.filter((sample, index) => sample !== expected[index]).length, Math.max(...packets.map(({ length }) => length))];
   },
 
   /** Feeds 10 packets whose successors are overdue. playback.blocks receives the index of each block. */

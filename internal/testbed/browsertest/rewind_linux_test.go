@@ -219,7 +219,7 @@ func TestPageOffersWhatItMissedAndTheAgentsPageRewinds(t *testing.T) {
 	handover := time.AfterFunc(6*time.Second, func() { meeting.handOver(0) })
 	defer handover.Stop()
 	browser.pauseProcesses(7 * time.Second)
-	viewer.waitForText("#missed", "You missed 0:")
+	viewer.waitForText("#missed", "seconds of the meeting")
 	viewer.waitForPicture("#stage", laterPicture)
 	viewer.saveScreenshot("rewind-missed")
 	viewer.pressButton("#watch-missed")
@@ -278,7 +278,7 @@ func TestRewindNamesTheCauseOfItsWaitAndOffersOnlyRealOutages(t *testing.T) {
 			return readText("slate-detail").split(". ")[0];
 		})];
 	})`)
-	if expected := []string{"", "You missed 0:08 of the meeting.", "The servers have no capacity for this part now", "No server answers"}; !slices.Equal(actual, expected) {
+	if expected := []string{"", "You missed 8 seconds of the meeting.", "The servers have no capacity for this part now", "No server answers"}; !slices.Equal(actual, expected) {
 		t.Errorf("the texts are %q, expected %q", actual, expected)
 	}
 }

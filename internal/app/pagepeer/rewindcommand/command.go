@@ -12,10 +12,16 @@ import (
 type Command struct {
 	NeedsRange bool     `json:"needs_range"`
 	IsLive     bool     `json:"is_live"`
-	PositionMs *int64   `json:"position_ms"`
-	OffsetMs   *int64   `json:"offset_ms"`
+	PositionMs *float64 `json:"position_ms"`
+	OffsetMs   *float64 `json:"offset_ms"`
 	IsPaused   *bool    `json:"is_paused"`
 	Rate       *float64 `json:"rate"`
+}
+
+// convertToDuration limits milliseconds to 139 years, so that no sum in the core overflows.
+func convertToDuration(milliseconds float64) time.Duration {
+	const maxMilliseconds = 1 << 42
+	return time.Duration(min(max(milliseconds, -maxMilliseconds), maxMilliseconds)) * time.Millisecond
 }
 
 // ApplyTo runs in the context of machine, which clamps the values.
@@ -27,10 +33,10 @@ func (command *Command) ApplyTo(now clock.Instant, machine *attendee.Attendee) {
 		machine.ReturnToLive(now)
 	}
 	if command.PositionMs != nil {
-		machine.SeekRewind(now, time.Duration(*command.PositionMs)*time.Millisecond)
+		machine.SeekRewind(now, convertToDuration(*command.PositionMs))
 	}
 	if command.OffsetMs != nil {
-		machine.SeekRewindBy(now, time.Duration(*command.OffsetMs)*time.Millisecond)
+		machine.SeekRewindBy(now, convertToDuration(*command.OffsetMs))
 	}
 	if command.IsPaused != nil {
 		machine.SetRewindPaused(now, *command.IsPaused)

@@ -39,7 +39,7 @@ const pendingName = "…";
 
 /**
  * @typedef {Pick<import("./player.js").Player, "isConnected" | "isSoundBlocked" | "startSound" | "setVolume" | "getSources" | "getMediaAgeMs"> &
- *   {tiles: import("./tile.js").Tile[], notice?: string, isSuspended?: boolean, handleSpeakerChange?: () => void}} SourcePlayer The first tile is the active speaker's.
+ *   {tiles: import("./tile.js").Tile[], notice?: string, isSuspended?: boolean, handleSpeakerChange?: () => void, handleReport?: () => void}} SourcePlayer The first tile is the active speaker's.
  */
 
 /**
@@ -124,6 +124,7 @@ export class AttendeeView {
     this.#player = source.player;
     source.player.setVolume(this.#volume);
     source.player.handleSpeakerChange = () => this.#source && this.#render(this.#source);
+    source.player.handleReport = () => this.#source && this.#rewind?.watchForOutage(this.#source);
     const [main, ...thumbnails] = source.player.tiles.map((tile) => tile.element);
     if (!main.isConnected) {
       getElement("slate", HTMLElement).before(main);

@@ -124,6 +124,14 @@ export class RewindControl {
   }
 
   /**
+   * Call it at each report of the player. Unlike a timer, those are not throttled in a hidden tab.
+   * @param {import("./attendee_view.js").Source} source
+   */
+  watchForOutage(source) {
+    this.#offer.watchSource(source);
+  }
+
+  /**
    * Call it several times a second.
    * @param {import("./attendee_view.js").Source} source
    */
@@ -132,9 +140,10 @@ export class RewindControl {
     const now = performance.now();
     this.#source = status && source;
     setVisible("rewind", Boolean(status));
-    this.#offer.render(source, Boolean(status), Boolean(source.rewind?.is_active));
-    if (status && this.#restoredCommand) this.#sendCommand(status.has_range ? this.#restoredCommand : { needs_range: true });
-    if (status?.has_range || source.meeting?.is_rewind_off) this.#restoredCommand = undefined;
+    this.#offer.watchSource(source);
+    this.#offer.render(Boolean(status));
+    if (status && this.#restoredCommand) this.#sendCommand(this.#restoredCommand);
+    if (status || source.meeting?.is_rewind_off) this.#restoredCommand = undefined;
     if (status?.has_range && this.#pendingShare !== undefined) this.#seekToShare(this.#pendingShare);
     if (this.activeStatus) this.#activeTime = now;
     if (!this.activeStatus?.wait_reason) this.#playTime = now;
@@ -175,7 +184,7 @@ export class RewindControl {
     if (!isSelecting && this.#seekBar.valueAsNumber !== share) this.#seekBar.valueAsNumber = share;
     this.#seekBar.style.setProperty("--position", `${(100 * share).toFixed(1)}%`);
     const cutStops = (status.cuts ?? []).map((cut) => [cut.start_ms, cut.end_ms].map((positionMs) => `${(100 * getShare(status, positionMs)).toFixed(1)}%`));
-    this.#seekBar.style.setProperty("--cuts", cutStops.map(([start, end]) => `transparent ${start}, var(--background) ${start} ${end}, transparent ${end},`).join(" "));
+    this.#seekBar.style.setProperty("--cuts", cutStops.map(([start, end]) => `transparent ${start}, var(--cut-color) ${start} ${end}, transparent ${end},`).join(" "));
     const elapsedMs = share * (liveMs - startMs);
     const behind = hasRange && share < 1 ? translate("rewind_behind", { duration: formatDuration(liveMs - startMs - elapsedMs) }) : "";
     const elapsed = hasRange ? formatDuration(elapsedMs) : "";

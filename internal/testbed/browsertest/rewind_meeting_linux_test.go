@@ -114,11 +114,11 @@ func (page *page) pressSeekKey(key string) {
 	page.run(chromedp.KeyEvent(key))
 }
 
-// checkSoundAndPicture checks the medians of the next three sounds: that their pictures are shown with them, and that they follow each other at rate.
+// checkSoundAndPicture checks the medians of the next five sounds: that their pictures are shown with them, and that they follow each other at rate.
 func (page *page) checkSoundAndPicture(rate float64) {
 	page.t.Helper()
 	// The probe hears a note 40 ms after its start, and 40 ms before the loudspeaker plays it.
-	const onsetCount, maxSkewMs, maxPeriodErrorMs = 3, 100, 60
+	const onsetCount, maxSkewMs, maxPeriodErrorMs = 5, 100, 60
 	page.execute("window.onsetTime = probe.getTime()")
 	page.waitForTrue(fmt.Sprint("rewind.listOnsets(onsetTime).length >= ", onsetCount))
 	var skews, periods delays

@@ -64,7 +64,7 @@ type agentEvent struct {
 	Language     media.Language     `json:"language"`
 	// PeerShare is the share of the recently received bytes that came from other attendees.
 	PeerShare float64 `json:"peer_share"`
-	// Rewind is nil while the agent has WHEP viewers, who share its playout and must stay live.
+	// Rewind is nil unless it is available. WHEP viewers prevent it, since they share the playout and must stay live.
 	Rewind *rewind.Status `json:"rewind,omitempty"`
 }
 
@@ -301,7 +301,7 @@ func (site *attendeeSite) serveEvents(writer http.ResponseWriter, request *http.
 		state, err := site.getJoinedState(request)
 		peerShare := meter.updateShare(time.Now(), &state)
 		agent := &agentEvent{Interruption: state.Interruption, UploadLimit: state.UploadLimit, Language: state.Language, PeerShare: peerShare}
-		if !site.player.HasViewers() {
+		if state.Rewind.IsAvailable && !site.player.HasViewers() {
 			agent.Rewind = &state.Rewind
 		}
 		return viewerEvent{View: state.View, Text: text.getUpdates(nil), Agent: agent}, err

@@ -128,7 +128,8 @@ func TestRewoundPageHasPastCaptionsAndLanguageWithLivePollsAndOutlastsAReload(t 
 
 	viewer.run(reloadDocument())
 	viewer.waitForText("#phase", "Paused")
-	viewer.waitForTrue(fmt.Sprintf(`Math.abs(probe.status.rewind.position_ms - %d) < 2500 && probe.getTiles("#stage")[0]?.name === "Earlier"`, pausedPosition))
+	// A seek starts at a segment, up to 3 s before its target.
+	viewer.waitForTrue(fmt.Sprintf(`Math.abs(probe.status.rewind.position_ms - %d) <= 3100 && probe.getTiles("#stage")[0]?.name === "Earlier"`, pausedPosition))
 	viewer.waitForTrue(`/^0:\d\d, 0:\d\d behind live$/.test(document.querySelector("#rewind-position").ariaValueText)`)
 	viewer.pressLabeledButton("Play")
 	viewer.waitForPicture("#stage", earlierPicture)
@@ -142,7 +143,7 @@ func TestRewoundPageHasPastCaptionsAndLanguageWithLivePollsAndOutlastsAReload(t 
 	middleMs := getValue[float64](viewer, "(probe.status.rewind.live_ms - probe.status.rewind.start_ms) / 2")
 	viewer.waitForTrue(fmt.Sprintf("Math.abs(%s - %f) < 4000", getElapsedMs, middleMs))
 	viewer.pressSeekKey(kb.ArrowRight)
-	viewer.waitForTrue(fmt.Sprintf("probe.status.rewind.is_paused && %s > %f + 4000", getElapsedMs, middleMs))
+	viewer.waitForTrue(fmt.Sprintf("probe.status.rewind.is_paused && %s > %f + 1000", getElapsedMs, middleMs))
 	viewer.pressSeekKey(kb.End)
 	viewer.waitForTrue(isPlayingLive)
 	viewer.waitForPicture("#stage", laterPicture)

@@ -136,20 +136,26 @@ func TestRewoundPageHasPastCaptionsAndLanguageWithLivePollsAndOutlastsAReload(t 
 	viewer.waitForSound()
 	viewer.pressButton("#rewind-live")
 	viewer.waitForTrue(isPlayingLive)
-	viewer.run(chromedp.KeyEvent("k"))
-	viewer.waitForText("#phase", "Paused")
-	viewer.click("#rewind-position")
-	const getElapsedMs = "(probe.status.rewind.position_ms - probe.status.rewind.start_ms)"
-	middleMs := getValue[float64](viewer, "(probe.status.rewind.live_ms - probe.status.rewind.start_ms) / 2")
-	viewer.waitForTrue(fmt.Sprintf("Math.abs(%s - %f) < 4000", getElapsedMs, middleMs))
-	viewer.pressSeekKey(kb.ArrowRight)
-	viewer.waitForTrue(fmt.Sprintf("probe.status.rewind.is_paused && %s > %f + 1000", getElapsedMs, middleMs))
-	viewer.pressSeekKey(kb.End)
-	viewer.waitForTrue(isPlayingLive)
+	viewer.checkSeekBar()
 	viewer.waitForPicture("#stage", laterPicture)
 	viewer.run(reloadDocument())
 	viewer.waitForPicture("#stage", laterPicture)
 	viewer.checkTrue(isPlayingLive)
+}
+
+// checkSeekBar pauses a live page, seeks by mouse and by keyboard, and returns to live.
+func (page *page) checkSeekBar() {
+	page.t.Helper()
+	page.run(chromedp.KeyEvent("k"))
+	page.waitForText("#phase", "Paused")
+	page.click("#rewind-position")
+	const getElapsedMs = "(probe.status.rewind.position_ms - probe.status.rewind.start_ms)"
+	middleMs := getValue[float64](page, "(probe.status.rewind.live_ms - probe.status.rewind.start_ms) / 2")
+	page.waitForTrue(fmt.Sprintf("Math.abs(%s - %f) < 4000", getElapsedMs, middleMs))
+	page.pressSeekKey(kb.ArrowRight)
+	page.waitForTrue(fmt.Sprintf("probe.status.rewind.is_paused && %s > %f + 1000", getElapsedMs, middleMs))
+	page.pressSeekKey(kb.End)
+	page.waitForTrue(isPlayingLive)
 }
 
 // checkRewindLayouts fails unless each control is on the screen of a phone and of a laptop, and large enough for a finger.

@@ -60,7 +60,6 @@ func (flags *benchFlags) loadRun() (*plan.Plan, settings.Settings, error) {
 	setSpeakerBitrate(&relaySettings, source.Media.Main.Bitrate)
 	relaySettings.Speaker.MiddleBitrate = int(source.Media.MiddleBitrate)
 	relaySettings.Layout.ThumbnailCount = source.Media.ThumbnailCount
-	relaySettings.Rewind.Enabled = relaySettings.Rewind.Enabled || source.HasRewinds()
 	if err := relaySettings.ApplyAssignments(flags.Set); err != nil {
 		return nil, relaySettings, err
 	}

@@ -21,12 +21,12 @@ const rewindCredential = "rewind"
 var errNoRewindTicket = errors.New("the neighbor has no ticket for rewound media")
 
 // openRewind returns the player of the live playout.
-func (attendee *Attendee) openRewind() media.Player {
+func (attendee *Attendee) openRewind(key [32]byte) media.Player {
 	if !attendee.config.Settings.Rewind.Enabled {
 		return attendee.config.Player
 	}
 	attendee.rewind = rewind.New(attendee.env, rewind.Config{
-		Settings: &attendee.config.Settings, Player: attendee.config.Player, Host: rewindHost{attendee}, Sender: attendee.sender,
+		ID: wire.GetPeerID(key), Settings: &attendee.config.Settings, Player: attendee.config.Player, Host: rewindHost{attendee}, Sender: attendee.sender,
 	})
 	return attendee.rewind
 }

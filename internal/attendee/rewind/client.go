@@ -44,6 +44,8 @@ type Host interface {
 
 // Config is the input of New.
 type Config struct {
+	// ID is the attendee's, and selects its sample.
+	ID       wire.PeerID
 	Settings *settings.Settings
 	Player   media.Player
 	Host     Host
@@ -89,13 +91,12 @@ type Client struct {
 func New(env node.Environment, config Config) *Client {
 	client := &Client{sharedState: sharedState{env: env, config: config, playoutDelay: config.Settings.Playout.Delay}}
 	shared := &client.sharedState
-	client.cache = cache{entries: map[rewindwire.PieceID]*cacheEntry{}}
+	client.cache = cache{salt: uint64(config.ID), entries: map[rewindwire.PieceID]*cacheEntry{}}
 	client.lease, client.links, client.output = lease{sharedState: shared}, linkSet{sharedState: shared}, output{sharedState: shared}
 	client.output.buffering, _ = config.Player.(playout.BufferingPlayer)
 	client.holder = holder{sharedState: shared, cache: &client.cache, links: &client.links}
 	client.fetcher = fetcher{sharedState: shared, cache: &client.cache, lease: &client.lease, links: &client.links}
 	client.playback = playback{sharedState: shared, cache: &client.cache, lease: &client.lease, fetcher: &client.fetcher, output: &client.output, rate: 1}
-	client.cache.salt = env.Random.Uint64()
 	return client
 }
 

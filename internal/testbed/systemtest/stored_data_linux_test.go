@@ -23,6 +23,7 @@ import (
 	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/recording/ranges"
 	"example.com/meshrelay/internal/recording/segment"
+	"example.com/meshrelay/internal/server/rewindstore"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
@@ -39,6 +40,8 @@ type storedKind struct {
 }
 
 const storedQuestion, storedCaption, storedSourceName = "Is this stored?", "automatic words", "studio-1"
+
+const rewindPattern = rewindstore.DirectoryName + "/*"
 
 const storedColor = "#0a66c2"
 
@@ -118,6 +121,8 @@ func listStoredKinds(t *testing.T, sealed ranges.Set, video []byte) []storedKind
 		}},
 		newKind("replays", "replays/*/*.mp4", true, func(data []byte) bool { return bytes.Equal(data, video) }, "replays/*/*"),
 		replayViewers,
+		// These exist only while the meeting is live. The tests of package rewindstore cover their damage and refill.
+		{name: "rewind segments", patterns: []string{rewindPattern}, isDeleted: true},
 		newKind("sharing choices", "server-only/*", false, func([]byte) bool { return true }),
 		{name: "markers", patterns: []string{"disk-current", "disk-outdated", textlog.MarkerPath, textlog.GetSealMarkerPath("") + "*"}},
 	}
@@ -254,7 +259,12 @@ func storeEveryKind(t *testing.T, meeting *meeting, cluster *config.Cluster) []b
 	for index := range cluster.Servers {
 		checkStatus(t, newConsoleClient(t, meeting, cluster, index, "attendee", "val"), http.MethodPost, "server-only", "", http.StatusNoContent)
 	}
+	hasRewindSegments := func() bool {
+		return len(storedKind{patterns: []string{rewindPattern}}.listFiles(os.DirFS(meeting.getDataDirectory("lab-1")))) > 0
+	}
+	testutil.WaitUntil(t, "a server has rewind segments", hasRewindSegments)
 	submitActions(t, producer, control.Action{Kind: control.EndMeeting})
+	testutil.WaitUntil(t, "the end has removed the rewind segments", func() bool { return !hasRewindSegments() })
 	testutil.CheckNoError(t, producer.Call(t.Context(), http.MethodPost, replayPath, console.ReplayRequest{}, &struct{}{}))
 	video, _ := downloadReplay(t, newConsoleClient(t, meeting, cluster, 0, "attendee", "val"))
 	for _, subject := range []string{"eve@example.com", "val"} {

@@ -11,7 +11,8 @@
 //   - -run MeetingOfPages -pages 40 -panelists 1 -measure 20m -timeout 40m: Media on time, while pages and a server fail. Each page has its
 //     own Chromium behind the kernel's NAT.
 //   - -run RelaysFreeze -pages 8 -measure 3m: The others' audio while relays freeze for 0.3 to 1.5 s, and when their video returns.
-//   - -run 'MeasurePage$' -measure 30s: A visible and a hidden page's CPU time, compared with WHEP playback.
+//   - -run 'MeasurePage$' -measure 30s: A visible and a hidden page's CPU time, compared with WHEP playback. Add -panelists 4 -camera-scale 2 for
+//     a full stage.
 //   - -run MeasurePageMemory -measure 1h -timeout 90m: A page's memory.
 //   - -run MeasureQuestionSearch -questions 20000: Searching, sorting and paging.
 //   - -run 40000Sessions -measure 30s: The console's response times.

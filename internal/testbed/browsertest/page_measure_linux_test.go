@@ -1,15 +1,20 @@
 package browsertest
 
 import (
+	"flag"
 	"fmt"
 	"math"
 	"testing"
 	"time"
 
+	cdpbrowser "github.com/chromedp/cdproto/browser"
+
 	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/testbed/demo/localcluster"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
+
+var cameraScale = flag.Int("camera-scale", 1, "size of the main picture in TestMeasurePage, in multiples of 640x360")
 
 // TestMeasurePage compares the processor time of the WHEP page with that of pages that run the core.
 func TestMeasurePage(t *testing.T) {
@@ -32,7 +37,8 @@ func TestMeasurePage(t *testing.T) {
 	agent, link, err := cluster.StartSpeaker(t.Context(), "Chair", farRegion, nil, quietLogger)
 	testutil.CheckNoError(t, err)
 	t.Cleanup(agent.Stop)
-	publisher := startBrowser(t).openPage(link, getDeviceScript("#c828a0", frequency))
+	publisher := startBrowser(t).openPage(link, getDeviceScript("#c828a0", frequency), fmt.Sprint("devices.cameraScale = ", *cameraScale))
+	startPanelists(t, cluster, *panelistCount, farRegion, nil)
 	publisher.execute("devices.isTalking = true; devices.hasNoise = true")
 	publisher.click("#join")
 	joinMeeting := func(browser *browser, subject, sharing string, scripts ...string) *page {
@@ -73,8 +79,11 @@ func TestMeasurePage(t *testing.T) {
 	checkDelays(t, captured, played)
 
 	serverFed.minimizeWindow()
-	hiddenCores, _ := measureCores(*measureDuration, serverFedBrowser)
-	t.Logf("hidden, the page fed by a server takes %.2f cores (%.2f of a visible one)", hiddenCores[0], hiddenCores[0]/cores[1])
+	receiver.minimizeWindow()
+	hiddenCores, _ := measureCores(*measureDuration, serverFedBrowser, pageFedBrowser)
+	t.Logf("hidden, the page fed by a server takes %.2f cores (%.2f of a visible one), and the page fed by a page %.2f (%.2f)",
+		hiddenCores[0], hiddenCores[0]/cores[1], hiddenCores[1], hiddenCores[1]/cores[2])
+	receiver.setWindowState(cdpbrowser.WindowStateNormal)
 
 	audienceBrowser := startBrowser(t)
 	for index := range int(math.Ceil(minUploadRate/rate)) - 1 {

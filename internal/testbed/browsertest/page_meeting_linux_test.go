@@ -31,6 +31,7 @@ import (
 	"example.com/meshrelay/internal/protocol/deployment"
 	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/protocol/settings"
+	"example.com/meshrelay/internal/speaker"
 	"example.com/meshrelay/internal/testbed/demo/clip"
 	"example.com/meshrelay/internal/testbed/demo/localcluster"
 	"example.com/meshrelay/internal/testbed/testutil"
@@ -176,15 +177,11 @@ func startPageMeeting(t *testing.T, panelistCount, noiseDotCount int) *pageMeeti
 	return meeting
 }
 
-func (meeting *pageMeeting) startSpeakers(panelistCount, noiseDotCount int) {
-	t := meeting.t
+// startPanelists starts speakers who listen, so they add thumbnails and no sound.
+func startPanelists(t *testing.T, cluster *localcluster.Cluster, panelistCount, region int, observer speaker.Observer) {
 	t.Helper()
-	agent, link, err := meeting.cluster.StartSpeaker(t.Context(), "Chair", pageSpeakerRegion, &meeting.sentFrames, quietLogger)
-	testutil.CheckNoError(t, err)
-	t.Cleanup(agent.Stop)
-	// The panelists listen, so they add thumbnails and no sound.
 	for index := range panelistCount {
-		panelist, _, err := meeting.cluster.StartSpeaker(t.Context(), fmt.Sprint("Panelist ", index), pageSpeakerRegion, &meeting.sentFrames, quietLogger)
+		panelist, _, err := cluster.StartSpeaker(t.Context(), fmt.Sprint("Panelist ", index), region, observer, quietLogger)
 		testutil.CheckNoError(t, err)
 		t.Cleanup(panelist.Stop)
 		go clip.Play(t.Context(), index%clip.Count, native.ReadClock, func(frame media.Frame) {
@@ -193,6 +190,15 @@ func (meeting *pageMeeting) startSpeakers(panelistCount, noiseDotCount int) {
 			}
 		})
 	}
+}
+
+func (meeting *pageMeeting) startSpeakers(panelistCount, noiseDotCount int) {
+	t := meeting.t
+	t.Helper()
+	agent, link, err := meeting.cluster.StartSpeaker(t.Context(), "Chair", pageSpeakerRegion, &meeting.sentFrames, quietLogger)
+	testutil.CheckNoError(t, err)
+	t.Cleanup(agent.Stop)
+	startPanelists(t, meeting.cluster, panelistCount, pageSpeakerRegion, &meeting.sentFrames)
 	producer := newProducerClient(t, meeting.cluster)
 	producer.ServerURL = meeting.cluster.Deployment.Regions[pageSpeakerRegion].Servers[0].URL
 	submitAction(t, producer, control.Action{Kind: control.PinSpeaker, Speaker: chairID})

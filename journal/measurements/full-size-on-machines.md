@@ -9,3 +9,30 @@ One machine carries about 3,000 pages, so it cannot answer these.
 2. Is audio back at second 23 of `server-stalls` and main video at second 26, in five runs that alternate with 1b181d26? That needs 6 machines for servers and 12 for pages.
 3. At how many pages, and at how many joins a second, does one server break, and what do newcomers and members then see? That needs one machine for it and up to 30 for the pages.
 4. How large a `town-hall` can be run?
+
+The machines are those of [the earlier runs](pages-per-vcpu.md), with 8 vCPUs each. Their network is a user-space tunnel on the same vCPUs, and their speed differs by up to a factor of 2.
+They were much quieter than in [the climb](climb-on-machines.md): 85% had under 4% steal time in a probe. Lags are `observed`, `server`, `transfer` and `real_time` at p99, in ms. Servers have TLS and log at the debug level.
+
+## What made runs valid
+
+North America of `all-browsers-fault` alone: 13,000 pages, all 12 speakers and three servers. "Early" kills the server at second 28 of 62, during the ramp of Go live, so those runs' quality compares only among themselves.
+
+| Seed | Relay | Kill | Server's cores | Proxy loops | Pages a vCPU | Late stages at servers, % | Lags | Valid | Audio, % | Main, % | Egress, % |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 9401 | d0705b29 | At 60 s of 90 | 4 of its own | 2, on the other 4 | 54 | 4.2 | 4, 41, 17, 27 | No | 99.81 | 94.8 | 7.2 |
+| 9402 | d0705b29 | Early | 4 of its own | 4, on the other 4 | 51 | 3.7 | 2, 54, 0, 5 | No | 99.21 | 86.0 | 7.4 |
+| 9402 | d0705b29 | Early | **All 8, at a niceness of 10** | **6, on all 8** | 60 | 0.8 | 2, 8, 1, 6 | **Yes** | 99.67 | 83.7 | 7.6 |
+| 9402 | d0705b29 | Early | 4, shared with the proxies | 6, on all 8 | 60 | 1.8 | 2, 28, 7, 16 | No | 99.26 | 85.2 | 7.1 |
+
+None has a violation.
+
+- **The proxies were the limit, not the pages' machines.** A server's proxies cost as much as the server, and their work comes in the same bursts. In the second after a kill they take 3.2 to 3.8 cores, and the tunnel 0.4.
+  Their profile is flat: 31% reads from the server, 19% writes to it, 23% the link model and 6% TLS handshakes. Only cores help, so they now have six loops, and these runs do without `--server-cores`.
+  **That is harsher for the relay:** in a burst the server gets what the proxies leave, and its cells count the wait as busy time.
+- **Wrong guess:** that the number of loops was the limit. Four on four cores were as late as two.
+- **Rejected:** bounding the reads of an iteration, so that due stages run between them. The wait would only move into the server's sockets, where no lag samples it.
+- **Steal time is bimodal.** A machine is under 25%, with under 1% of its stages late, or it is at 50% to 60% for 15 s to minutes, with a third to two thirds late. One such machine among 30 makes 0.8% of all packets between machines late,
+  and among 90 it is tolerable. A probe does not foresee it: the worst machine of the first run had 0.2% in its probe, and 55% from second 95 on. So probes of 15 to 25 s, and a tenth more machines than needed, were enough.
+- **The first write to a huge page takes 3 to 5 ms** in these machines, and 0.1 ms once the host has allocated it. A worker therefore makes its heap resident before the start.
+  Its gain is not proven. In the first run half of the workers did so, and their healthy machines were as late as the others' (0.3%). The four latest machines were all among the others, but a later one had a resident heap.
+- **Not needed:** cheaper key frames, or keeping a cell's pages on few machines. With 30 peers, a worker of 450 pages takes 2.6 cores, and its tunnel 0.5.

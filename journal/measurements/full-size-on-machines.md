@@ -36,3 +36,34 @@ None has a violation.
 - **The first write to a huge page takes 3 to 5 ms** in these machines, and 0.1 ms once the host has allocated it. A worker therefore makes its heap resident before the start.
   Its gain is not proven. In the first run half of the workers did so, and their healthy machines were as late as the others' (0.3%). The four latest machines were all among the others, but a later one had a resident heap.
 - **Not needed:** cheaper key frames, or keeping a cell's pages on few machines. With 30 peers, a worker of 450 pages takes 2.6 cores, and its tunnel 0.5.
+
+## Overload
+
+Relay a16b95e0, on 25 machines for pages. Members and newcomers were separated by the start times in the parts' records of attendees.
+
+**Joins.** In `results/sockets/join-steps.yaml` 3,000 pages play on three servers, and four bursts follow. Seed 9422 is valid (2, 5, 2, 5) and has no violation. Pages do not download their files.
+
+| Joins a second | Pages before, and joining | First audio p50, p99, s |
+| --- | --- | --- |
+| 250 | 3,000 and 1,500 | 0.7, 1.1 |
+| 500 | 4,500 and 1,500 | 0.8, 2.2 |
+| 1,000 | 6,000 and 2,000 | 1.5, 5.9 |
+| 4,000 | 8,000 and 4,000 | 5.5, 7.9 |
+
+The three servers admit about 600 pages a second, and the rest wait. The first 3,000 had 99.99% of their audio and 99.5% of their picture over the run.
+A region that starts empty is slower, because it has only the floor: the first 3,000 joined at 170 a second, and waited 1.4 s at the median and 6.4 s at p99.
+
+**One server.** In `one-server-ramp.yaml` a server with two cores of its own, and so one cell, gains 80 pages a second. Seed 9421.
+
+| Second | Pages | Members | Cell busy | Planned video, MB/s | Audio, % | Main, % |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0 | 2,000 | 2,000 | 0.40 | 49 | 100 | 100 |
+| 36 | 4,500 | 4,470 | 0.77 | 87 | 100 | 97 |
+| 54 | 5,900 | 5,620 | 0.85 | 74 | 96 | 80 |
+| 78 | 7,800 | 6,750 | 0.77 | 21 | 86 | 59 |
+| 102 | 9,800 | 7,660 | 0.98 | 22 | 79 | 30 |
+| 120 | 11,200 | 7,550 | 0.97 | 20 | 47 | 0 |
+
+One cell carries about 4,400 pages while they keep joining. **It then breaks the wrong way.** Admission only slows down, so the cell takes 7,650 members, cuts everybody's video, and finally loses its audio: 68 `audio_stall`.
+The first 2,000 had 95.8% of their audio and 73% of their picture. No problem on the console names the processor. The lags were 2, 4, 2 and 4 ms, but the run is invalid:
+the waiting pages' connections took the worker's 20,000 descriptors at some time, which can only have kept newcomers out.

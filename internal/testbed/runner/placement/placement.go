@@ -4,8 +4,10 @@ package placement
 import (
 	"cmp"
 	"fmt"
+	"net/netip"
 	"slices"
 
+	"example.com/meshrelay/internal/server/assignment"
 	"example.com/meshrelay/internal/testbed/plan"
 )
 
@@ -17,10 +19,15 @@ type Placement struct {
 	Hosts [][]int
 }
 
+// maxRegionWorkerCount is the most workers that all exchange packets with each other. Each further one means more and smaller
+// writes, and fewer repeated payloads on a connection.
+const maxRegionWorkerCount = 32
+
 // unit is a set of hosts that share a worker.
 type unit struct {
-	region, weight int
-	hosts          []int
+	// partition is the index of the unit's region, or after splitLargeRegions that of its part of the region.
+	partition, weight int
+	hosts             []int
 }
 
 // New is NewWeighted for workerCount equal workers.
@@ -31,6 +38,12 @@ func New(run *plan.Plan, workerCount, serverWorkerCount int) (*Placement, error)
 // NewWeighted assigns the hosts of run to workers, and divides the attendees by their weights, which are above 0.
 // The first serverWorkerCount of them get the servers and nothing else; if it is 0, the servers are spread over all workers. A site is never split.
 func NewWeighted(run *plan.Plan, weights []float64, serverWorkerCount int) (*Placement, error) {
+	return NewByGroups(run, weights, serverWorkerCount, nil)
+}
+
+// NewByGroups is NewWeighted, but divides a region of more than maxRegionWorkerCount workers as its servers will, so that the attendees of
+// a cell are on few workers. getAddress returns the address of a host that servers see. If it is nil, no region is divided.
+func NewByGroups(run *plan.Plan, weights []float64, serverWorkerCount int, getAddress func(host int) netip.Addr) (*Placement, error) {
 	workerCount := len(weights)
 	if serverWorkerCount < 0 || serverWorkerCount >= workerCount {
 		return nil, fmt.Errorf("server worker count is %d, expected 0 to %d, which leaves one of the %d workers for attendees", serverWorkerCount, workerCount-1, workerCount)
@@ -43,10 +56,13 @@ func NewWeighted(run *plan.Plan, weights []float64, serverWorkerCount int) (*Pla
 	for index := range run.Speakers {
 		placement.assignHost(run.GetSpeakerHost(index), serverWorkerCount+index%(workerCount-serverWorkerCount))
 	}
-	units := listUnits(run)
-	capacities := divideWorkers(units, len(run.Scenario.Regions), weights[serverWorkerCount:])
+	units, partitionCount := listUnits(run), len(run.Scenario.Regions)
+	if getAddress != nil {
+		partitionCount = splitLargeRegions(run, units, workerCount-serverWorkerCount, getAddress)
+	}
+	capacities := divideWorkers(units, partitionCount, weights[serverWorkerCount:])
 	for _, unit := range units {
-		remaining := capacities[unit.region]
+		remaining := capacities[unit.partition]
 		worker := slices.Index(remaining, slices.Max(remaining))
 		remaining[worker] -= float64(unit.weight)
 		for _, host := range unit.hosts {
@@ -79,24 +95,47 @@ func listUnits(run *plan.Plan) (units []unit) {
 	return units
 }
 
-// divideWorkers returns the load that each region may put on each worker. A region gets consecutive
-// workers, so that a worker exchanges packets with few others, and shares those at its boundaries.
-func divideWorkers(units []unit, regionCount int, weights []float64) [][]float64 {
-	boundaries := make([]float64, regionCount+1)
+// splitLargeRegions gives a region of more than maxRegionWorkerCount workers a partition for each of its servers. Every larger number of
+// groups is a multiple of that, so no group spans two partitions, except for the parts of a very large site.
+func splitLargeRegions(run *plan.Plan, units []unit, workerCount int, getAddress func(host int) netip.Addr) (partitionCount int) {
+	regions := run.Scenario.Regions
+	attendeeCounts, firstPartitions, tables := make([]int, len(regions)), make([]int, len(regions)), make([]assignment.Table, len(regions))
 	for _, unit := range units {
-		for region := unit.region; region < regionCount; region++ {
-			boundaries[region+1] += float64(unit.weight)
+		attendeeCounts[unit.partition] += unit.weight
+	}
+	for index := range regions {
+		groupCount := 1
+		if attendeeCounts[index]*workerCount > maxRegionWorkerCount*len(run.Attendees) {
+			groupCount = regions[index].ServerCount
+		}
+		tables[index].Groups = make([]assignment.Placement, groupCount)
+		firstPartitions[index], partitionCount = partitionCount, partitionCount+groupCount
+	}
+	for index, unit := range units {
+		applicant := assignment.Applicant{Site: assignment.HashSite("", getAddress(unit.hosts[0]))}
+		units[index].partition = firstPartitions[unit.partition] + int(tables[unit.partition].Assign(applicant, 0).Group)
+	}
+	return partitionCount
+}
+
+// divideWorkers returns the load that each partition may put on each worker. A partition gets consecutive
+// workers, so that a worker exchanges packets with few others, and shares those at its boundaries.
+func divideWorkers(units []unit, partitionCount int, weights []float64) [][]float64 {
+	boundaries := make([]float64, partitionCount+1)
+	for _, unit := range units {
+		for partition := unit.partition; partition < partitionCount; partition++ {
+			boundaries[partition+1] += float64(unit.weight)
 		}
 	}
 	weightSums := []float64{0}
 	for worker, weight := range weights {
 		weightSums = append(weightSums, weightSums[worker]+weight)
 	}
-	loadPerWeight, capacities := boundaries[regionCount]/weightSums[len(weights)], make([][]float64, regionCount)
-	for region := range capacities {
+	loadPerWeight, capacities := boundaries[partitionCount]/weightSums[len(weights)], make([][]float64, partitionCount)
+	for partition := range capacities {
 		for worker := range weights {
-			overlap := min(boundaries[region+1], weightSums[worker+1]*loadPerWeight) - max(boundaries[region], weightSums[worker]*loadPerWeight)
-			capacities[region] = append(capacities[region], overlap)
+			overlap := min(boundaries[partition+1], weightSums[worker+1]*loadPerWeight) - max(boundaries[partition], weightSums[worker]*loadPerWeight)
+			capacities[partition] = append(capacities[partition], overlap)
 		}
 	}
 	return capacities

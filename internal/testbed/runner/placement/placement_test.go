@@ -2,9 +2,11 @@ package placement_test
 
 import (
 	"math"
+	"net/netip"
 	"slices"
 	"testing"
 
+	"example.com/meshrelay/internal/server/assignment"
 	"example.com/meshrelay/internal/testbed/link"
 	"example.com/meshrelay/internal/testbed/plan"
 	"example.com/meshrelay/internal/testbed/runner/placement"
@@ -70,6 +72,40 @@ func TestPlacementFollowsTheWeightsAndSpreadsTheSpeakers(t *testing.T) {
 		hosts, expected := placed.Hosts[worker], float64(len(run.Attendees))*weights[worker]/(19*8)
 		if math.Abs(float64(len(hosts))-expected) > 5 || hosts[1] < run.GetAttendeeHost(0) {
 			t.Errorf("worker %d has %d hosts, from %v on, expected about %.0f with at most one speaker", worker, len(hosts), hosts[:2], expected)
+		}
+	}
+	checkSitesAreWhole(t, run, placed)
+}
+
+func TestPlacementKeepsEachGroupOfALargeRegionOnFewWorkers(t *testing.T) {
+	source, err := scenario.Load("../../../../scenarios/town-hall.yaml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	const serverWorkerCount, attendeeWorkerCount, groupCount = 29, 200, 32
+	run := plan.New(source)
+	network := link.NewNetwork(run.GetLinkConfig())
+	getAddress := func(host int) netip.Addr { return network.GetHost(host).GetPublicAddress() }
+	placed, err := placement.NewByGroups(run, slices.Repeat([]float64{1}, serverWorkerCount+attendeeWorkerCount), serverWorkerCount, getAddress)
+	if err != nil {
+		t.Fatal(err)
+	}
+	table, workersByGroup := assignment.Table{Groups: make([]assignment.Placement, groupCount)}, make([][]int, groupCount)
+	for index, attendee := range run.Attendees {
+		if host := run.GetAttendeeHost(index); attendee.Region == 0 {
+			group := table.Assign(assignment.Applicant{Site: assignment.HashSite("", getAddress(host))}, 0).Group
+			workersByGroup[group] = append(workersByGroup[group], placed.Workers[host])
+		}
+	}
+	for group, workers := range workersByGroup {
+		slices.Sort(workers)
+		if workerCount := len(slices.Compact(workers)); workerCount < 2 || workerCount > 18 {
+			t.Errorf("group %d is on %d workers, expected 2 to 18 of the region's 90", group, workerCount)
+		}
+	}
+	for worker, hosts := range placed.Hosts[serverWorkerCount:] {
+		if expected := len(run.Attendees) / attendeeWorkerCount; math.Abs(float64(len(hosts)-expected)) > 5 {
+			t.Errorf("worker %d has %d hosts, expected about %d", serverWorkerCount+worker, len(hosts), expected)
 		}
 	}
 	checkSitesAreWhole(t, run, placed)

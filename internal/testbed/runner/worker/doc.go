@@ -56,7 +56,7 @@
 //
 // # Several workers
 //
-// A site stays in one worker, and a region's attendees go to consecutive workers. Workers measure their offset from
+// A site stays in one worker, and the attendees of a region, or of a large one's group, go to consecutive workers. Workers measure their offset from
 // worker 0's clock four times a second, so the machines' own clocks need not agree.
 // Workers do not authenticate each other: use a private network.
 //

@@ -12,6 +12,7 @@ import (
 	"example.com/meshrelay/internal/link/session"
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/protocol/media/stripe"
 	"example.com/meshrelay/internal/protocol/wire"
 )
 
@@ -37,7 +38,10 @@ func (attendee *Attendee) updateRewind() {
 		// A newcomer can have media before its first view.
 		isLive := attendee.view.Phase == control.Live || attendee.view.SpeakerNames == nil && attendee.lastAudioTime != 0
 		client.SetAvailable(isLive && !attendee.view.IsRewindOff)
-		client.HandleTick()
+		wasFarBehind := client.IsFarBehind()
+		if client.HandleTick(); wasFarBehind && !client.IsFarBehind() {
+			attendee.membership.reportedLevel = stripe.AudioLevel // That is what the cell has used, so a Report now restores the video.
+		}
 	}
 }
 

@@ -132,8 +132,8 @@ func (client *Client) SetSiteCongested(isCongested bool) {
 	client.fetcher.isSiteCongested = isCongested
 }
 
-// IsActive reports whether the attendee plays no live media.
-func (client *Client) IsActive() bool { return client.playback.isActive }
+// IsFarBehind reports whether the cell was last told that the attendee has no use for live video.
+func (client *Client) IsFarBehind() bool { return client.lease.lastRequest.IsFarBehind }
 
 // GetNextDeadline returns when uploads continue, or clock.Never.
 func (client *Client) GetNextDeadline() clock.Instant { return client.holder.getNextDeadline() }

@@ -28,7 +28,7 @@ const (
 	// reducedLead is the time before its slot at which a segment without main video gets the lower quality.
 	reducedLead = 500 * time.Millisecond
 	// After maxAbandonedCount segments in a row without their main video, none is fetched for reducedDuration.
-	maxAbandonedCount, reducedDuration = 2, 10 * time.Second
+	maxAbandonedCount, reducedDuration = 2, 5 * time.Second
 	// refusalDuration is the mean time until a server without budget is asked again.
 	refusalDuration = 1500 * time.Millisecond
 	// The server sends up to 1 in minorShareDivisor chunks that a holder lacks, since another link would cost as much.
@@ -153,7 +153,7 @@ func (fetcher *fetcher) advanceTransfers(current demand) {
 func (fetcher *fetcher) advanceSegment(held *segment, lead time.Duration, isPlaying bool) (isLoading bool) {
 	main := held.findPiece(rewindwire.MainPart)
 	switch {
-	case main == nil && fetcher.now < fetcher.reducedEnd:
+	case main == nil && isPlaying:
 		held.isMainAbandoned = true
 	case isPlaying && main != nil && !main.isVerified && !held.isMainAbandoned && held.isPlayable(fetcher.now, fetcher.language):
 		held.isMainAbandoned = true
@@ -164,8 +164,8 @@ func (fetcher *fetcher) advanceSegment(held *segment, lead time.Duration, isPlay
 			}
 		}
 	}
-	needsReduced := held.isMainAbandoned
-	if !held.isMainAbandoned {
+	needsReduced := held.isMainAbandoned || main == nil && fetcher.now < fetcher.reducedEnd
+	if !needsReduced {
 		main = held.getPiece(rewindwire.MainPart)
 		fetcher.advancePiece(main, lead)
 		isRefused := main.refusalEnd != 0 && main.transfer == nil

@@ -29,7 +29,7 @@ var (
 
 // region is two servers with one clock, which air one frame in every frameInterval.
 type region struct {
-	t        *testing.T
+	t        testing.TB
 	now      clock.Instant
 	servers  [2]*server
 	tasks    []func()
@@ -70,7 +70,7 @@ func (own *server) startStore(meeting string) {
 	own.store = rewindstore.New(env, rewindstore.Config{Meeting: meeting, SigningKey: signingKey, Disk: own, Host: own})
 }
 
-func newRegion(t *testing.T) *region {
+func newRegion(t testing.TB) *region {
 	created := &region{t: t, now: 1, snapshot: control.NewSnapshot("q1", true)}
 	for index := range created.servers {
 		created.servers[index] = &server{region: created, index: uint8(index), disk: disk.New(rand.New(rand.NewPCG(1, 2)))}
@@ -180,4 +180,22 @@ func TestCutRemovesItsFramesAndThoseThatDependOnThem(t *testing.T) {
 	if len(rest.Runs) != 2 || rest.Runs[0].Count != 1 || rest.Runs[1].Offset != time.Second || rest.Runs[1].Count != 4 || rest.Revision == whole.Revision {
 		t.Errorf("the runs are %+v under revision %d, expected the frame at 10 s and the four from the key frame at 11 s, and not revision %d", rest.Runs, rest.Revision, whole.Revision)
 	}
+}
+
+// BenchmarkSegment times what the ingest machine of one server does for 2 s at 1.4 Mbit/s, with the test's own copies.
+func BenchmarkSegment(b *testing.B) {
+	const payloadBytes = 44_000
+	b.Run("store", func(b *testing.B) {
+		region := newRegion(b)
+		for b.Loop() {
+			region.runFor(rewindwire.SlotDuration/time.Duration(len(region.servers)), payloadBytes)
+		}
+	})
+	b.Run("load", func(b *testing.B) {
+		region := newRegion(b)
+		region.runFor(8*time.Minute, payloadBytes) // This exceeds what stays in memory.
+		for index := 0; b.Loop(); index++ {
+			region.loadPiece(10*time.Second + rewindwire.Slot(index%230).GetStart())
+		}
+	})
 }

@@ -2,6 +2,7 @@ package simulator_test
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -142,6 +143,66 @@ func TestRewindSurvivesTheLossOfServersAndTheirDisks(t *testing.T) {
 				t.Errorf("the attendee has %+v, expected a rewind 15 to 30 s behind", statuses[0])
 			}
 		})
+	}
+}
+
+func TestRewindContinuesInTheFallbackRegion(t *testing.T) {
+	t.Parallel()
+	source := parseScenario(t, fmt.Sprintf(rewindScenario, rewindHomes, 3, 24*time.Second)+"events: ["+formatKills("at: 4s", "at: 4s", "at: 4s")+"]")
+	source.Regions[0].FallbackRegion = new(1)
+	options := newOptions(source)
+	options.HasRewinds, options.Settings.Rewind.CacheBytes = true, 0
+	addRewinds(&options, 20*time.Second, 0, 1, 16*time.Second, 1)
+	statuses := observeRewinds(&options, 44*time.Second)
+	result := runSimulation(t, options).Result
+	checkNoViolations(t, result)
+	checkAtLeast(t, "rewind_on_time", result.Total.RewindOnTime, 0.7)
+	if lag := statuses[0].LiveMs - statuses[0].PositionMs; statuses[0].WaitReason != rewind.NotWaiting || lag < 15_000 || lag > 24_000 {
+		t.Errorf("the attendee has %+v, expected a rewind that plays 15 to 24 s behind", statuses[0])
+	}
+}
+
+func TestRewindersHandOverTheirConsumersAndReturn(t *testing.T) {
+	t.Parallel()
+	options := newRewindOptions(t, rewindHomes, 24, 24*time.Second, "")
+	run := options.Plan
+	addRewinds(&options, 20*time.Second, 0, 12, 16*time.Second, 1)
+	var liveBytes [12]int64
+	for at, sign := range map[time.Duration]int64{31 * time.Second: -1, 34 * time.Second: 1} {
+		visitAttendees(&options, at, func(now clock.Instant, index int, program *attendee.Attendee) {
+			if status := program.GetStatus(now); index < len(liveBytes) {
+				liveBytes[index] += sign * (status.BytesFromPeers + status.BytesFromServers)
+			}
+		})
+	}
+	scheduleFault(&options, 35*time.Second, func(simulation *simulator.Simulation) {
+		for index := range liveBytes {
+			simulation.GetNode(run.GetAttendeeHost(index)).ReturnToLive()
+		}
+	})
+	result := runSimulation(t, options).Result
+	checkNoViolations(t, result)
+	checkAtLeast(t, "audio_on_time", result.Total.AudioOnTime, 0.9999)
+	checkAtLeast(t, "main_on_time during the handover", getMeanOfEast(result, 0, 15, getMainShare), 0.998)
+	checkAtLeast(t, "main_on_time from 3 s after the return", getMeanOfEast(result, 18, 23, getMainShare), 0.99)
+	if byteCount := slices.Max(liveBytes[:]); byteCount > 100_000 {
+		t.Errorf("the rewinders receive %v bytes of live media in 3 s, expected only the manifests", liveBytes)
+	}
+}
+
+func TestRemovedAttendeeStopsRewinding(t *testing.T) {
+	t.Parallel()
+	options := newRewindOptions(t, rewindHomes, 3, 14*time.Second, "")
+	run := options.Plan
+	options.HasCommands = true
+	addRewinds(&options, 20*time.Second, 0, 1, 16*time.Second, 1)
+	scheduleFault(&options, 21*time.Second, func(simulation *simulator.Simulation) {
+		simulation.GetProducer().GiveCommand(run.GetServerHost(1, 0), simulator.Request{Kind: control.RevokeSubject, Target: run.GetAttendeeHost(0)})
+	})
+	before, after := observeRewinds(&options, 21*time.Second), observeRewinds(&options, 27*time.Second)
+	checkNoViolations(t, runSimulation(t, options).Result)
+	if !before[0].IsActive || after[0].IsActive || after[0].CacheBytes != 0 {
+		t.Errorf("the attendee has %+v and then %+v, expected a rewind that ends with an empty cache", before[0], after[0])
 	}
 }
 

@@ -24,6 +24,8 @@ Each file of `decisions/` gives one problem, the options that were tried with th
 - [The console's figures, and the rehearsal](decisions/console-reports-rehearsal.md)
 - [Control traffic that fits the floor](decisions/control-allowance.md)
 - [One report in four](decisions/sampled-reports.md)
+- [Seeds and relays by delay](decisions/seed-selection.md)
+- [The waiting room, and the start after Go live](decisions/waiting-room.md)
 - [One selector of servers, and a region that is only busy](decisions/server-selector.md)
 - [The control log](decisions/control-log.md)
 - [Links to pages](decisions/data-channels.md)

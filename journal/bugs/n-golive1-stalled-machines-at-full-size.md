@@ -21,3 +21,5 @@ So the guess was wrong: earlier stalls do not spoil the mesh. Each stalled relay
 at every frame. With 13,000 pages the floor of 5.25 MB/s rescues 5%. So the second paths for audio must cost no egress.
 
 **Test.** `TestRunningPagesHaveAudioWhileOthersStallAtGoLive` had 83%, and now passes its limit of 90%.
+
+**The slow start of main video** at 13,000 pages had other causes, which [the waiting room](../decisions/waiting-room.md) lists. It is gone on machines at that size.

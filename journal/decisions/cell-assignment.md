@@ -51,3 +51,17 @@ back its manifests instead would also have delayed its local speakers whenever i
 
 Three seeds in five used to have a cell on every server. The campaign's regions are too small to split, so it now runs one group in each, and never
 a split or a merge. The regression seeds 1164, 4753 and 14923 no longer have several cells. A lower split threshold for some seeds would restore that.
+
+## Groups that grow one at a time
+
+Doubling moves half of a region at once: 20,000 attendees at 40,000. **It stays,** because those moves cost almost nothing.
+In a simulated live split of 1,200 pages into two groups (seed 9431), 730 moved within 20 s. No second had under 99.9% of audio or main video, and egress was about 0.7 points higher for 12 s.
+Each cell splits by itself, so a larger region has more such splits and not a harder one. This was not run with `--virtual-machines`, or at 40,000.
+
+| Option, on paper | Why not |
+| --- | --- |
+| Linear hashing | The hash makes all groups equal, so all reach their limit together. Splitting them in turn moves as many attendees, and lets the last groups grow: at 340 joins a second, to nearly twice their limit. |
+| Jump hashing, with one more group for each 2,500 | It moves one attendee for each that joins, as doubling does on average. But one new cell takes a whole group at the region's rate of joins, instead of 60 a second. 13,000 pages would make 7,500 moves after their first split instead of 3,750, and four groups do not balance on three servers. |
+
+**Planning** searched for a better table in every tick, on the goroutine that signs audio. It now does so only after a change of the table or of a server.
+A balanced tick takes 0.9 instead of 48 µs with 32 groups, and 5 instead of 635 µs with 128. The search itself still takes that long, once for each change.

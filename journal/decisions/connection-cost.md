@@ -54,4 +54,4 @@ Three servers with 1,333 pages each reached 1,560 to 2,520 in `server-stalls`, o
 Visits thus stay at about 100 first and 250 cached ones a second for each core, against targets of 200 and 500. The TLS handshake alone takes 2.2 ms here, 1.6 of them for RSA, so 500 needs an ECDSA certificate or resumption.
 The download's 5 ms are mostly `net/http`'s hand-over of each 16 kB frame between three goroutines.
 
-**Not tried:** groups that grow one at a time. Their number still doubles.
+The number of groups [still doubles](cell-assignment.md#groups-that-grow-one-at-a-time).

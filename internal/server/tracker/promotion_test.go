@@ -39,3 +39,29 @@ func TestMemberWhoseMainVideoIsUnpaidFallsToThumbnails(t *testing.T) {
 		t.Errorf("the level is %d, expected thumbnails", member.level)
 	}
 }
+
+// The server's load is low while all of them wait at the picture, although it could not pay for their thumbnails.
+func TestNoServerFedMemberGetsMainVideoWhileOthersLackThumbnails(t *testing.T) {
+	const memberCount = 100
+	meeting := newCell(t, 1, 1e6)
+	getTotalCost := func(level stripe.Level) float64 {
+		return memberCount * float64(meeting.tracker.GetCost(meeting.tracker.GetLayout().GetLevelStripes(level)))
+	}
+	meeting.allowance = 1.3 * getTotalCost(stripe.PictureLevel)
+	for range memberCount {
+		meeting.addPeer(wire.Blocked, "", 0)
+	}
+	for range memberCount {
+		meeting.addPeer(wire.Open, "", 50e6)
+	}
+	meeting.runTicks(100)
+	meeting.allowance = getTotalCost(stripe.ThumbnailLevel)
+	meeting.runTicks(100)
+	var counts [stripe.LevelCount]int
+	for _, member := range meeting.peers[:memberCount] {
+		counts[member.level]++
+	}
+	if counts[stripe.FullLevel] > 0 || counts[stripe.ThumbnailLevel] < memberCount/2 {
+		t.Errorf("the counts by level are %v, expected thumbnails for at least %d and main video for none", counts, memberCount/2)
+	}
+}

@@ -151,12 +151,14 @@ func (outbox *directiveSender) resendDirectives() (overloaded []*client) {
 		if attendee.isListed = len(attendee.directives) > 0; len(attendee.directives) > maxDirectiveCount {
 			overloaded = append(overloaded, attendee)
 		} else if attendee.isListed && outbox.now.Sub(attendee.lastSend) >= outbox.getDirectiveTimeout(attendee) && outbox.admitResend(attendee) {
+			wasSent := attendee.sentCount > 0 // Those that this tick has queued, or a move has deferred, were not.
 			attendee.sentCount, attendee.resendCount = 0, min(attendee.resendCount+1, maxBackoffCount)
 			if attendee.resendCount > 1 {
 				attendee.lateTime = outbox.now
 			}
 			outbox.sendDirectives(attendee)
-			if attendee.sentCount > 0 && !outbox.gate.isShort() && !attendee.link.Session.GetEndpoint().IsStream {
+			// On a link that has been full, a burst of new directives predicts its own loss.
+			if (wasSent || attendee.member != nil && attendee.member.IsSiteCongested(outbox.now)) && attendee.sentCount > 0 && !outbox.gate.isShort() && !attendee.link.Session.GetEndpoint().IsStream {
 				outbox.noteSiteLoss(attendee) // TCP loses no message, so there the acknowledgment is only late.
 			}
 		}

@@ -22,12 +22,12 @@ type chunkScheduler struct {
 	allocation *allocationLoop
 }
 
-// isWithheld reports whether entry is not sent to attendee: the copy above it is paused, or the
+// isWithheld reports whether entry is not sent to attendee: the copy above it is paused, its site's link is full, or the
 // cell lacks credit and the chunk would earn none.
 func (scheduler chunkScheduler) isWithheld(attendee *client, entry *store.Entry) bool {
 	index := cmp.Or(entry.Stripes&attendee.granted, entry.Stripes).GetFirst()
 	seed, planner := attendee.findSeed(index), scheduler.allocation.planner
-	if seed.member != nil && seed.member.IsPaused(index) {
+	if seed.member != nil && seed.member.IsPaused(index) || scheduler.tracker.IsSiteVideoWithheld(scheduler.now, attendee.member, index) {
 		return true
 	}
 	if seed.member == nil && planner.funding.isAwaitingCredit() && (attendee.height == 0 || planner.isYieldingFloor()) {

@@ -67,3 +67,22 @@ func TestCongestionOfASiteEndsWhenProbesPass(t *testing.T) {
 		}
 	}
 }
+
+func TestLargeSiteGetsOnlyAudioAndThePictureWhileItsLinkLosesManyMessages(t *testing.T) {
+	for memberCount, isWithheld := range map[int]bool{9: false, 200: true} {
+		meeting := newOffice(t, 1, memberCount)
+		member := meeting.peers[0].member
+		for index := range 200 {
+			losing := meeting.peers[index%memberCount]
+			meeting.tracker.NoteSiteLoss(meeting.now, losing.profile.PublicAddress.Addr(), losing.member)
+		}
+		for index := range meeting.tracker.GetLayout().GetCount() {
+			if actual, expected := meeting.tracker.IsSiteVideoWithheld(meeting.now, member, index), isWithheld && index > stripe.Fallback; actual != expected {
+				t.Errorf("with %d members, stripe %d is withheld: %t, expected %t", memberCount, index, actual, expected)
+			}
+		}
+		if meeting.runTicks(11); meeting.tracker.IsSiteVideoWithheld(meeting.now, member, stripe.Fallback+1) {
+			t.Errorf("with %d members, video is withheld 1.1 s after the last loss, expected it to flow", memberCount)
+		}
+	}
+}

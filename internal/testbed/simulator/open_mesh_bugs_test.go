@@ -41,7 +41,9 @@ func TestLargeOfficeOnANarrowLineKeepsItsAudioWhenItsRelaysLeave(t *testing.T) {
 	source := newCrowdedOffice(t, 400)
 	source.Duration = 5 * time.Second
 	result := simulateWithoutViolation(t, source)
-	checkAtLeast(knownbug.ExpectFailure(t, "U12", `^audio_on_time is (\S+),`).WithMinimum(0.85), "audio_on_time", result.Total.AudioOnTime, 0.99)
+	checkAtLeast(t, "audio_on_time", result.Total.AudioOnTime, 0.85)
+	checkAtLeast(t, "audio_on_time from 2 s after the departure", getMean(result, 3, 5, getAudioShare), 0.95)
+	checkAtLeast(knownbug.ExpectFailure(t, "U12", `^audio_on_time at the departure is (\S+),`).WithMinimum(0.4), "audio_on_time at the departure", getMean(result, 1, 2, getAudioShare), 0.999)
 }
 
 // The groups move back from 17 s to 22 s, and meanwhile the two regions divide a floor that the audience needs.

@@ -1,6 +1,8 @@
 package tracker
 
 import (
+	"math"
+	"slices"
 	"testing"
 
 	"example.com/meshrelay/internal/protocol/media/stripe"
@@ -115,5 +117,67 @@ func TestCopyStaysWhileItKeepsAnUncongestedLANShallow(t *testing.T) {
 		if lan.improveLocalNode(audio); audio.isLocal != isCongested {
 			t.Errorf("with isCongested %t the second copy's isLocal is %t, expected the same", isCongested, audio.isLocal)
 		}
+	}
+}
+
+// Audio needs no proof, so a burst of joins can leave it more entries than the link has shown room for.
+func TestVideoFollowsTheEntriesOfAudioAsFarAsTheLinkIsProven(t *testing.T) {
+	const entryCount, provenCount = 4, 3
+	lan := newTestLAN()
+	site := lan.entry.site
+	site.copies.provenCount, site.stalls.debtEnd = provenCount, lan.topology.now.Add(maxStallDebt)
+	var entries []*Member
+	for range entryCount - 1 {
+		entry := lan.addMember(nil, 50e6)
+		lan.topology.attachNode(&entry.nodes[stripe.Base], &lan.topology.trees[stripe.Base].root)
+		lan.topology.attachNode(entry.getLastMainNode(), lan.entry.getLastMainNode())
+		for range minCopyWeight {
+			lan.topology.attachNode(lan.addMember(entry, 50e6).getLastMainNode(), entry.getLastMainNode())
+		}
+		entries = append(entries, entry)
+	}
+	for _, entry := range entries {
+		lan.followAudioEntry(entry.getLastMainNode())
+	}
+	if count := site.entryCounts[len(lan.entry.nodes)-1]; count != provenCount || !site.copies.isExhausted {
+		t.Errorf("video enters %d times and isExhausted is %t, expected %d and true", count, site.copies.isExhausted, provenCount)
+	}
+}
+
+func TestRoundOfProbesGrowsWithTheCopiesAndOutlastsAFewFailures(t *testing.T) {
+	const flowingCount, step = 30, 30 / copyStepDivisor
+	for failedCount, expectedCount := range map[int]int32{2 * step / failedProbeDivisor: flowingCount + step, step: flowingCount} {
+		lan := newTestLAN()
+		site := lan.entry.site
+		for range 4 * step {
+			lan.addMember(lan.entry, 50e6).level = stripe.FullLevel
+		}
+		site.entryCounts[len(lan.entry.nodes)-1], site.copies = flowingCount, copyAllowance{provenCount: flowingCount, isExhausted: true}
+		lan.budget.limits.AdmissionRate = 50e6
+		sites := siteLevels{topology: lan.topology, capacity: lan.capacity, outbox: new(probeCounter)}
+		sites.probeForCopies(lan.entry, &wire.Report{})
+		for _, id := range slices.Clone(site.copies.pending[failedCount:]) {
+			sites.probeForCopies(lan.topology.memberByID[id], &wire.Report{ReachedPeer: wire.ServerSupplier})
+		}
+		if site.copies.provenCount != expectedCount {
+			t.Errorf("%d copies are proven after %d failed probes, expected %d", site.copies.provenCount, failedCount, expectedCount)
+		}
+	}
+}
+
+func TestVideoRescuesIntoAProvenLANTakeAtMostTheProvenCopies(t *testing.T) {
+	const provenCount, chunkBytes = 2 * minRescueCopyCount, 1000
+	lan := newTestLAN()
+	tracker, member, index := Tracker{topology: lan.topology}, lan.addMember(lan.entry, 50e6), len(lan.entry.nodes)-1
+	member.site.copies.provenCount = provenCount
+	expectedBytes, admittedBytes := int(rescueBurst.Seconds()*provenCount*float64(lan.topology.getFullCost())), 0
+	for admittedBytes < 2*expectedBytes && tracker.AdmitVideoRescue(lan.topology.now, member, index, chunkBytes) {
+		admittedBytes += chunkBytes
+	}
+	if math.Abs(float64(admittedBytes-expectedBytes)) > 2*chunkBytes {
+		t.Errorf("%d bytes were admitted at once, expected about %d", admittedBytes, expectedBytes)
+	}
+	if !tracker.AdmitVideoRescue(lan.topology.now, lan.entry, index, chunkBytes) {
+		t.Error("the entry is refused, expected its rescues to be exempt")
 	}
 }

@@ -78,7 +78,7 @@ func (consumers *consumerSet) checkCollapse() {
 // Serving fewer consumers on time beats serving all of them late.
 func (consumers *consumerSet) shedConsumers() {
 	for _, isLocal := range [...]bool{false, true} {
-		consumers.shedToRate(consumers.uplink.getController(isLocal).GetPacingRate(), func(consumer *Consumer) bool { return consumer.isLocal == isLocal })
+		consumers.shedToRate(consumers.uplink.getLinkRate(isLocal), func(consumer *Consumer) bool { return consumer.isLocal == isLocal })
 	}
 	if consumers.uplink.limit != 0 {
 		consumers.shedToRate(int(math.Floor(grantedLimitShare*float64(consumers.uplink.limit))), func(*Consumer) bool { return true })

@@ -19,6 +19,9 @@ const (
 // The jitter of Wi-Fi spreads the results of trains over one link by up to maxTrainErrorFactor.
 const maxTrainErrorFactor = 3
 
+// minChannelLANRate is in bytes per second. SCTP's congestion window keeps a slower link from being overloaded meanwhile.
+const minChannelLANRate = 32_000_000 / 8
+
 // uplinkState holds the rates at which this attendee may send, and charges the sent bytes against them.
 type uplinkState struct {
 	*sharedState
@@ -105,8 +108,19 @@ func (uplink *uplinkState) getController(isLocal bool) *congestion.Controller {
 	return &uplink.controller
 }
 
+// getLinkRate returns the rate of the paths within the site, or of those that leave it, without the user's ceiling. A train over a
+// data channel gives only a lower bound, which is under a third of the rate for one page in ten on Wi-Fi. So within a LAN only
+// congestion lowers the rate below minChannelLANRate.
+func (uplink *uplinkState) getLinkRate(isLocal bool) int {
+	controller := uplink.getController(isLocal)
+	if isLocal && uplink.isOnLAN() && uplink.site.prober.IsWindowLimited && !controller.IsRecovering() {
+		return max(controller.GetPacingRate(), minChannelLANRate)
+	}
+	return controller.GetPacingRate()
+}
+
 func (uplink *uplinkState) getPathRate(isLocal bool) int {
-	rate := uplink.getController(isLocal).GetPacingRate()
+	rate := uplink.getLinkRate(isLocal)
 	if limit := uplink.limit; limit > 0 {
 		if uplink.limitPacer.GetBacklog(uplink.now) >= maxLimitBacklog {
 			return min(rate, limit)

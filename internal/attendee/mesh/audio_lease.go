@@ -40,6 +40,7 @@ type audioLease struct {
 	requestedAfter clock.Instant
 	// hasPlannedRecovered is true if the planned supplier has caught up since start.
 	hasPlannedRecovered bool
+	video               videoLease
 }
 
 // keepIdleLink dials the peer of directive, from which audio can then be leased. It replaces the previous one at its index.
@@ -60,6 +61,7 @@ func (suppliers *supplierSet) noteLeaseDelivery(from *Supplier, end clock.Instan
 		lease.hasPlannedRecovered = lease.hasPlannedRecovered || suppliers.store.Coverage.NewestEnd.Sub(end) <= caughtUpMargin && isTimely
 	case end > lease.requestedAfter && isTimely && slices.Contains(lease.sources, from):
 		lease.lastDelivery = suppliers.now
+		suppliers.offerVideoSource(from)
 	}
 }
 
@@ -87,7 +89,8 @@ func (suppliers *supplierSet) superviseAudioLease() {
 	lease, base := &suppliers.lease, &suppliers.table.states[stripe.Base]
 	previousCount := len(lease.sources)
 	lease.sources = slices.DeleteFunc(lease.sources, func(source *Supplier) bool {
-		return source.isClosed || source == base.supplier || lease.hasPlannedRecovered || suppliers.now.Sub(lease.start) > maxLeaseDuration
+		hasPlannedRecovered := lease.hasPlannedRecovered && (source != lease.video.source || lease.video.hasPlannedRecovered)
+		return source.isClosed || source == base.supplier || hasPlannedRecovered || suppliers.now.Sub(lease.start) > maxLeaseDuration
 	})
 	isChanged := len(lease.sources) != previousCount
 	if suppliers.now >= lease.nextAttempt && suppliers.needsLeaseSource() {
@@ -95,12 +98,16 @@ func (suppliers *supplierSet) superviseAudioLease() {
 			if len(lease.sources) == 0 {
 				*lease = audioLease{sources: lease.sources, start: suppliers.now}
 			}
+			lease.hasPlannedRecovered = false
 			lease.sources = append(slices.Delete(lease.sources, 0, len(lease.sources)/maxLeaseSourceCount), source)
 			lease.requestedAfter = suppliers.store.Coverage.NewestEnd
 			lease.nextAttempt, isChanged = suppliers.now.Add(source.Link.Session.GetHandshakeRoundTrip()+requestSlack), true
 		}
 	}
 	if isChanged {
+		if !slices.Contains(lease.sources, lease.video.source) {
+			lease.video = videoLease{}
+		}
 		suppliers.sendDemands()
 	}
 }
@@ -130,17 +137,20 @@ func (consumers *consumerSet) getLeasableStripes(consumer *Consumer) stripe.Mask
 	if consumer.granted&base != 0 {
 		return base
 	}
-	stripeRate := consumers.downlink.costs.getRate
-	bookedRate := stripeRate(base)
-	for _, other := range consumers.connected {
-		if other.isLocal == consumer.isLocal {
-			bookedRate += stripeRate(other.granted)
-		}
-	}
-	if bookedRate > consumers.uplink.getSendRate(consumer) {
+	if consumers.getBookedRate(consumer.isLocal)+consumers.downlink.costs.getRate(base) > consumers.uplink.getSendRate(consumer) {
 		return 0
 	}
 	return base
+}
+
+// getBookedRate returns the bytes per second that are granted within the site, or outside it.
+func (consumers *consumerSet) getBookedRate(isLocal bool) (rate int) {
+	for _, consumer := range consumers.connected {
+		if consumer.isLocal == isLocal {
+			rate += consumers.downlink.costs.getRate(consumer.granted)
+		}
+	}
+	return rate
 }
 
 // hasRoomForIdleLink reports whether one more consumer without stripes may connect.

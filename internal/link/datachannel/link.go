@@ -26,10 +26,10 @@ const (
 	WireOverheadBytes = 80
 
 	// Video is dropped above maxVideoBacklogBytes for each stripe of an association, which holds its part of a key frame. Any
-	// other packet is dropped above maxBacklogBytes. The receiver then has the time to get it elsewhere. All limits are below
+	// other packet may exceed that by controlBacklogBytes. The receiver then has the time to get it elsewhere. All limits are below
 	// the step of Driver.GetBacklogBytes, so they bound what was sent since the queue was last empty.
 	maxVideoBacklogBytes = 12_000
-	maxBacklogBytes      = 24_000
+	controlBacklogBytes  = 12_000
 	// On a LAN the receiver has no other source, and SCTP's least window passes maxLANVideoBacklogBytes in about 150 ms.
 	maxLANVideoBacklogBytes = 60_000
 	// A link on a LAN has lanVideoAssociationCount for video, so that one that waits for a retransmission timeout stops none.
@@ -125,17 +125,16 @@ func (link *Link) Send(plaintext []byte, isVideo bool) (counter uint32) {
 	if !link.isEstablished || link.isClosed {
 		return 0
 	}
-	selected, backlogLimit := link.associations[0], maxBacklogBytes
+	selected, reservedBytes := link.associations[0], controlBacklogBytes
 	if isVideo {
-		selected = link.selectVideoAssociation()
-		backlogLimit = link.getVideoBacklogLimit(selected)
+		selected, reservedBytes = link.selectVideoAssociation(), 0
 	}
 	sequence := selected.nextSequence
 	if sequence == sequenceMask {
 		selected.deadline = link.table.now // The next tick closes it.
 	} else {
 		selected.nextSequence++
-		if link.table.config.Driver.GetBacklogBytes(selected.id) <= backlogLimit {
+		if backlog := link.table.config.Driver.GetBacklogBytes(selected.id); backlog == 0 || backlog <= link.getVideoBacklogLimit(selected)+reservedBytes {
 			link.table.sendMessage(selected, dataKind, sequence, plaintext)
 		}
 	}

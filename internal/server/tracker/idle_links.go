@@ -2,6 +2,7 @@ package tracker
 
 import (
 	"slices"
+	"time"
 
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/protocol/media/stripe"
@@ -58,6 +59,12 @@ func (member *Member) isIndependentOf(consumer *Member) bool {
 	return !member.isWaiting && member.CanSupply() && !member.nodes[stripe.Base].isInSubtree(consumer.nodes[stripe.Base].parent)
 }
 
+// getLeaseCost returns the member's lag as a source of leases. Within a LAN those include video, which shares the uplink with each child.
+func (member *Member) getLeaseCost() time.Duration {
+	base := &member.nodes[stripe.Base]
+	return base.lag + member.accessDelay + time.Duration(len(base.children)-int(base.remoteCount))*localHopLag
+}
+
 // selectIdlePeer prefers the member's LAN. The children of a site's only entry find no independent member there.
 func (topology *topology) selectIdlePeer(member *Member) (best *Member) {
 	bestLag := detachedLag
@@ -69,8 +76,8 @@ func (topology *topology) selectIdlePeer(member *Member) (best *Member) {
 				slices.Contains(member.idleLinks.peers[:], candidate.id) || member.hasSupplier(candidate) {
 				continue
 			}
-			if foundCount++; candidate.nodes[stripe.Base].lag+candidate.accessDelay < bestLag {
-				best, bestLag = candidate, candidate.nodes[stripe.Base].lag+candidate.accessDelay
+			if foundCount++; candidate.getLeaseCost() < bestLag {
+				best, bestLag = candidate, candidate.getLeaseCost()
 			}
 		}
 	}

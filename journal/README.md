@@ -143,6 +143,7 @@ Each file of `decisions/` gives one problem, the options that were tried with th
 - [A region of pages on real machines](measurements/pages-on-machines.md)
 - [Pages for each vCPU](measurements/pages-per-vcpu.md)
 - [The climb to 13,000 pages on machines](measurements/climb-on-machines.md)
+- [40,000 pages on machines](measurements/full-size-on-machines.md)
 - [Where the time goes in the full meeting](measurements/where-the-time-goes.md)
 - [New seeds on 11178573, and what the fixes cost](measurements/simulations-11178573.md)
 - [New seeds on a97cb558](measurements/simulations-a97cb558.md)

@@ -37,6 +37,39 @@ None has a violation.
   Its gain is not proven. In the first run half of the workers did so, and their healthy machines were as late as the others' (0.3%). The four latest machines were all among the others, but a later one had a resident heap.
 - **Not needed:** cheaper key frames, or keeping a cell's pages on few machines. With 30 peers, a worker of 450 pages takes 2.6 cores, and its tunnel 0.5.
 
+## 13,000 pages while the relay changed
+
+North America alone, with the kill at second 60, on 3 machines for servers and 27 or 28 for pages. Both runs are valid and have no violation.
+
+| Seed | Relay | Measured | Audio, % | Main, % | Egress, % | Pages a core | Lags |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 9411 | 35d69c6b, without its last commit | 100 s | 99.93 | 98.6 | 7.3 | 3,600 | 2, 6, 0, 5 |
+| 9431 | 92a428a0 | 120 s | 99.991 | 99.64 | 6.6 | 4,380 | 2, 5, 3, 9 |
+
+- In the first, a quarter of a server's time in the 8 s after Go live was TLS and Noise handshakes: the backups, which the waiting room had held back, all dialed with the first credit. 326b3883 spreads them.
+- When its groups returned to the restarted server, members went back and forth for 10 s (2,024, 627, 1,347, 858 and 271 in the old cell), and main video was at 92% to 98%. 435fdbbd opens their sessions first.
+- In the second, a server with 4,300 pages took 0.81 to 0.85 cores when steady, which is **5,200 pages a core.** With 6,500 it took 1.5 to 1.6, and its busiest second 2.6 to 3.0. [Sizing](../../docs/operations/sizing.md) rests on these.
+
+## The pause of all servers
+
+`server-stalls` ran on two sets of 6 machines for servers and 9 for pages at once, and the relays swapped sets after each seed. "From" is the second from which India's audio and main video stay at 90% or more; the target is 23 and 26.
+"1b181d26" is that release's relay, without its per-chunk scheduler, which was off, under this testbed's workers. **Each server shared 8 vCPUs with its proxies,** where the target names 4 vCPUs for a server.
+
+| Seed | Relay | From | Audio, % | Main, % | Egress, % | Pages a core | Violations | Lags | Valid |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 9441 | 92a428a0 | 22, 23 | 97.49 | 94.3 | 6.6 | 2,882 | None | 2, 5, 3, 4 | **Yes** |
+| 9441 | 1b181d26 | 27, 34 | 94.21 | 75.5 | 6.2 | 1,974 | None | 2, 5, 3, 6 | **Yes** |
+| 9442 | 92a428a0 | 22, 23 | 97.37 | 92.9 | 6.7 | 2,379 | None | 2, 10, 3, 5 | **Yes** |
+| 9442 | 1b181d26 | 23, 23 | 96.39 | 92.6 | 6.6 | 2,276 | None | 2, 9, 3, 4 | **Yes** |
+| 9443 | 92a428a0 | 22, 23 | 97.48 | 93.7 | 6.7 | 2,647 | None | 2, 6, 3, 5 | **Yes** |
+| 9443 | 1b181d26 | 36, 44 | 82.94 | 58.8 | 7.8 | 1,827 | 5 `audio_stall` | 3, 16, 4, 6 | No |
+| 9444 | 92a428a0 | 22, 24 | 97.39 | 91.4 | 6.8 | 2,303 | None | 2, 12, 3, 5 | No |
+| 9444 | 1b181d26 | 23, 27 | 96.42 | 89.3 | 6.7 | 2,135 | None | 2, 6, 3, 5 | **Yes** |
+| 9445 | 92a428a0 | 22, 23 | 97.52 | 92.9 | 6.6 | 2,579 | None | 2, 5, 4, 9 | **Yes** |
+| 9445 | 1b181d26 | 26, 34 | 94.16 | 78.3 | 7.2 | 2,032 | None | 2, 9, 4, 6 | **Yes** |
+
+92a428a0 meets both targets in five of five runs, and the release in one.
+
 ## Overload
 
 Relay a16b95e0, on 25 machines for pages. Members and newcomers were separated by the start times in the parts' records of attendees.
@@ -67,3 +100,13 @@ A region that starts empty is slower, because it has only the floor: the first 3
 One cell carries about 4,400 pages while they keep joining. **It then breaks the wrong way.** Admission only slows down, so the cell takes 7,650 members, cuts everybody's video, and finally loses its audio: 68 `audio_stall`.
 The first 2,000 had 95.8% of their audio and 73% of their picture. No problem on the console names the processor. The lags were 2, 4, 2 and 4 ms, but the run is invalid:
 the waiting pages' connections took the worker's 20,000 descriptors at some time, which can only have kept newcomers out.
+
+## Procedure
+
+1. Build once, and copy the program, `scenarios` and `scripts/bench-series.sh` to 18 machines for servers, one for every 450 pages, and a tenth more.
+2. Run `bench probe ADDRESS --duration 20s` on all, collect the results, and run `bench place probes/*.json --server-workers 18 --attendee-workers 90 > hosts.txt`. Release the machines that it omits.
+3. Copy `hosts.txt` and a series file with the line `NAME 180 PROGRAM scenarios/all-browsers-fault.yaml --hosts-file hosts.txt --server-workers 18 --log-level info --seed N`.
+4. Only then choose a start 20 s ahead, and run `MESHRELAY_LOG_LEVEL=debug bench-series.sh ADDRESS START series.txt out` on all. The variable gives the servers a line for each cell and second.
+5. Collect every `out` 186 s after the start, count the parts, release the machines, and run `bench merge`.
+
+That takes 6 minutes, or about 95 core-hours. For the release, apply the commits of `internal/testbed/runner` from 06249d08 to 08b05231, and 52bb2b55, to its tree; 104c8ea5, 6de5d123, 6d051db6, 799b92e5 and a6188025 are not needed.

@@ -121,9 +121,11 @@ func collectCell(sink metricSink, statistics *cell.Statistics) {
 	sink.putGauge("egress_budget_bytes_per_second", "Rate at which the cap lets the cell send.", statistics.AllowedRate)
 	sink.putGauge("attendees_over_cap", "Attendees that receive nothing, since no peer can supply them and the cap has no room.", float64(statistics.CapWaitingCount))
 	sink.putCounter("egress_dropped_packets_total", "Packets not sent because the budget was spent.", statistics.DroppedPackets)
+	mediaBytes := map[string]uint64{"rewind": statistics.RewindBytes}
 	for cause, byteCount := range statistics.MediaBytes {
-		sink.addLabel("cause", wire.Cause(cause).String()).putCounter("egress_media_bytes_total", "Media bytes sent to attendees, by cause.", byteCount)
+		mediaBytes[wire.Cause(cause).String()] = byteCount
 	}
+	sink.putCounters("egress_media_bytes_total", "Media bytes sent to attendees, by cause.", "cause", mediaBytes)
 	sink.putCounters("rescues_total", "Rescue requests, by outcome.", "outcome", map[string]uint64{
 		"audio": statistics.AudioRescues, "video": statistics.VideoRescues, "refused": statistics.Refusals,
 	})

@@ -182,7 +182,7 @@ func (client *Client) SeekBy(offset time.Duration) {
 }
 
 func (client *Client) applyPendingSeek() {
-	if client.pendingSeek != nil && client.isAvailable && client.clockID != 0 && client.pendingSeek() {
+	if client.pendingSeek != nil && client.isAvailable && client.clockID != 0 && !client.lease.isOfOtherClock() && client.pendingSeek() {
 		client.pendingSeek = nil
 	}
 }

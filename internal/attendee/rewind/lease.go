@@ -29,6 +29,16 @@ func (lease *lease) hasRange() bool {
 	return lease.known.ClockID != 0 && lease.known.ClockID == lease.clockID
 }
 
+// isOfOtherClock is true from a change of the region clock until the range that translates a rewind's position.
+func (lease *lease) isOfOtherClock() bool {
+	return lease.known.ClockID != 0 && lease.known.ClockID != lease.clockID
+}
+
+// forgetRange asks for a new range if there was one.
+func (lease *lease) forgetRange() {
+	lease.known, lease.isRequested = rewindwire.Range{}, lease.isRequested || lease.known.ClockID != 0
+}
+
 func (lease *lease) getExpiry() clock.Instant {
 	return lease.known.RequestTime.Add(rewindwire.LeaseDuration)
 }

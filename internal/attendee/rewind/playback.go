@@ -96,12 +96,18 @@ func (playback *playback) stopRewind() {
 	playback.isActive, playback.isPaused, playback.isRunning, playback.isFarBehind, playback.rate = false, false, false, false, 1
 	playback.fetcher.dropSegments(func(*segment) bool { return true })
 	playback.output.setReduced(playback.output.isLiveReduced)
+	if playback.lease.isOfOtherClock() {
+		playback.lease.forgetRange()
+	}
 }
 
 // handleClockChange waits for the range of the new clock, which translates the position. Without an earlier range nothing can.
 func (playback *playback) handleClockChange() {
 	playback.fetcher.dropSegments(func(*segment) bool { return true })
-	if playback.isRunning = false; playback.isActive && playback.lease.known.ClockID == 0 {
+	switch playback.isRunning = false; {
+	case !playback.isActive:
+		playback.lease.forgetRange()
+	case playback.lease.known.ClockID == 0:
 		playback.output.startJump()
 		playback.stopRewind()
 	}
@@ -127,7 +133,7 @@ func (playback *playback) getFrames(slot rewindwire.Slot, part rewindwire.Part) 
 }
 
 func (playback *playback) advancePosition() {
-	if known := playback.lease.known.ClockID; known != 0 && known != playback.clockID {
+	if playback.lease.isOfOtherClock() {
 		return
 	}
 	lag := playback.getLiveTime() - playback.time
@@ -179,8 +185,10 @@ func (playback *playback) skipMissingSlots() {
 	}
 	for _, cut := range playback.lease.known.Cuts {
 		// A paused picture must not stay, and a running rewind need not play the rest of a slot in silence.
-		if position := playback.lease.known.Origin.GetStart() + playback.time; !playback.needsKeyFrame && position > cut.Start && position < cut.End {
-			next = max(next, slot+1, rewindwire.GetSlot(cut.End)-playback.lease.known.Origin)
+		if position := playback.lease.known.Origin.GetStart() + playback.time; position > cut.Start && position < cut.End {
+			if next = max(next, rewindwire.GetSlot(cut.End)-playback.lease.known.Origin); !playback.needsKeyFrame {
+				next = max(next, slot+1)
+			}
 		}
 	}
 	if next > rewindwire.GetSlot(playback.getLiveTime()) {

@@ -21,8 +21,8 @@ type Sender struct {
 	// maxBytes and overheadBytes are the packet format of link.
 	maxBytes, overheadBytes int
 	items                   []store.Item
-	// These are true if the open packet carries a Parity, or the filler of a Padding.
-	hasParity, hasFiller bool
+	// These are true if the open packet carries a Parity, the filler of a Padding, or a message of SendBulk.
+	hasParity, hasFiller, hasBulk bool
 	// SentBytes counts every packet with its headers.
 	SentBytes int64
 }
@@ -90,9 +90,9 @@ func (sender *Sender) GetFreeBytes(link *Link) int {
 	return sender.maxBytes - len(sender.buffer)
 }
 
-// IsSendingMedia tells a node.Network whether the packet that Flush is passing to it carries an item or a parity.
+// IsSendingMedia tells a node.Network whether the packet that Flush is passing to it carries an item, a parity or bulk media.
 func (sender *Sender) IsSendingMedia() bool {
-	return sender.link == nil && (len(sender.items) > 0 || sender.hasParity)
+	return sender.link == nil && (len(sender.items) > 0 || sender.hasParity || sender.hasBulk)
 }
 
 func (sender *Sender) selectLink(link *Link) {
@@ -112,10 +112,10 @@ func (sender *Sender) Flush() {
 	sender.link, link.LastSend = nil, sender.now
 	sender.SentBytes += int64(len(sender.buffer) + sender.overheadBytes)
 	link.SentBytes += int64(len(sender.buffer))
-	isVideo := (len(sender.items) > 0 || sender.hasFiller) && !slices.ContainsFunc(sender.items, store.Item.IsManifest)
+	isVideo := (len(sender.items) > 0 || sender.hasFiller || sender.hasBulk) && !slices.ContainsFunc(sender.items, store.Item.IsManifest)
 	counter := link.Session.Send(sender.buffer, isVideo)
 	for _, item := range sender.items {
 		link.recordItem(counter, item)
 	}
-	sender.items, sender.hasParity, sender.hasFiller = sender.items[:0], false, false
+	sender.items, sender.hasParity, sender.hasFiller, sender.hasBulk = sender.items[:0], false, false, false
 }

@@ -89,6 +89,7 @@ func (uploads *rewindUploader) sendChunks(isAllowed func(upload *serverUpload) b
 				unsentBytes += byteCount
 			}
 			attendee.site.EgressBytes += uint64(byteCount)
+			uploads.counters.RewindBytes += uint64(byteCount)
 			return true
 		})
 		if hasBudget {

@@ -50,6 +50,8 @@ type Counters struct {
 	// and MediaBytes the manifests and chunks, by wire.Cause.
 	EgressBytes, ControlBytes uint64
 	MediaBytes                [wire.CauseCount]uint64
+	// RewindBytes is the chunks sent to attendees who rewind.
+	RewindBytes uint64
 	// DroppedPackets counts packets that the budget could not pay for.
 	DroppedPackets                          uint64
 	AudioRescues, VideoRescues, Refusals    uint64

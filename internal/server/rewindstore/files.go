@@ -12,8 +12,12 @@ import (
 	"example.com/meshrelay/internal/protocol/wire/rewindwire"
 )
 
-// maxFileBytes bounds a segment: both video parts at their limit, and audio.
-const maxFileBytes = 12 << 20
+const (
+	// maxFileBytes bounds a segment: both video parts at their limit, and audio.
+	maxFileBytes = 12 << 20
+	// A failed write removes the oldest 1 in freedShareDivisor files.
+	freedShareDivisor = 8
+)
 
 // segmentFiles keeps one file for each slot of one meeting, in a directory of its own. A torn file fails its checksum.
 type segmentFiles struct {
@@ -72,6 +76,10 @@ func (files *segmentFiles) writeFile(slot rewindwire.Slot, data []byte) {
 	files.slots = slices.Insert(files.slots, index, slot)
 	files.disk.Submit(node.DiskRequest{Operation: node.DiskAppend, Name: files.getName(slot), Data: data}, func(_ clock.Instant, result node.DiskResult) {
 		if files.noteResult(result.Err); result.Err != nil {
+			// The disk may be full, and the recording needs its space more.
+			if len(files.slots) > 0 {
+				files.removeFiles(files.slots[0], files.slots[len(files.slots)/freedShareDivisor]+1)
+			}
 			files.removeFiles(slot, slot+1)
 		}
 	})

@@ -160,6 +160,16 @@ func TestSiblingSuppliesWhatTheDiskLacks(t *testing.T) {
 	}
 }
 
+func TestFullDiskGetsTheSpaceOfTheOldestSegments(t *testing.T) {
+	region := newRegion(t)
+	region.runFor(time.Minute, 1)
+	region.servers[0].disk.IsFull = true
+	region.runFor(4*time.Second, 1)
+	if count := region.servers[0].countFiles(); count < 15 || count > 23 || len(region.loadPiece(6*time.Second).Bodies) != 8 {
+		t.Errorf("the full disk has %d files, expected about 20 of its 27, and the oldest from the sibling", count)
+	}
+}
+
 func TestNextMeetingRemovesTheFiles(t *testing.T) {
 	region := newRegion(t)
 	region.runFor(20*time.Second, 1)

@@ -109,13 +109,22 @@ func TestRewindPlaysNothingOfHoldersThatMisbehave(t *testing.T) {
 	for _, mode := range []string{"corrupt", "withhold"} {
 		t.Run(mode, func(t *testing.T) {
 			t.Parallel()
-			options := newRewindOptions(t, rewindHomes, 8, 12*time.Second,
-				"events: [{at: 0s, action: misbehave, select: {share: 60%}, mode: "+mode+"}, {at: 1s, action: join, region: east, count: 3}]")
-			options.Settings.Egress.Cap = 5
-			addRewinds(&options, 23*time.Second, 8, 11, 12*time.Second, 1)
+			options := newRewindOptions(t, rewindHomes, 2, 16*time.Second, "events: [{at: 1s, action: join, region: east, count: 1}]")
+			run := options.Plan
+			options.CanMisbehave = true
+			addRewinds(&options, 23*time.Second, 2, 3, 14*time.Second, 1)
+			scheduleFault(&options, 23500*time.Millisecond, func(simulation *simulator.Simulation) {
+				for index := range 2 {
+					simulation.GetNode(run.GetAttendeeHost(index)).SetMisbehavior(scenario.Misbehavior(mode))
+				}
+			})
+			statuses := observeRewinds(&options, 35*time.Second)
 			result := runSimulation(t, options).Result
 			checkNoViolations(t, result)
-			checkAtLeast(t, "rewind_on_time", result.Total.RewindOnTime, 0.7)
+			checkAtLeast(t, "rewind_on_time", result.Total.RewindOnTime, 0.6)
+			if status := statuses[2]; status.PeerBytes == 0 || status.ServerBytes < 500_000 {
+				t.Errorf("the latecomer has %+v, expected chunks from neighbors, and then at least 500 kB from the server", status)
+			}
 		})
 	}
 }
@@ -160,6 +169,31 @@ func TestRewindContinuesInTheFallbackRegion(t *testing.T) {
 	if lag := statuses[0].LiveMs - statuses[0].PositionMs; statuses[0].WaitReason != rewind.NotWaiting || lag < 15_000 || lag > 24_000 {
 		t.Errorf("the attendee has %+v, expected a rewind that plays 15 to 24 s behind", statuses[0])
 	}
+}
+
+func TestSeekAfterARestartOfAllServersKeepsItsOffset(t *testing.T) {
+	t.Parallel()
+	options := newRewindOptions(t, rewindHomes, 2, 14*time.Second, "events: ["+formatKills("at: 1s, for: 1s", "at: 1s, for: 1s", "at: 1s, for: 1s")+"]")
+	visitAttendees(&options, 20*time.Second, func(now clock.Instant, _ int, program *attendee.Attendee) { program.RequestRewindRange(now) })
+	addRewinds(&options, 30*time.Second, 0, 1, 16*time.Second, 1)
+	statuses := observeRewinds(&options, 34*time.Second)
+	checkNoViolations(t, runSimulation(t, options).Result)
+	if lag := statuses[0].LiveMs - statuses[0].PositionMs; lag < 13_000 || lag > 22_000 || !statuses[1].HasRange || statuses[1].LiveMs-statuses[1].StartMs < 28_000 {
+		t.Errorf("the attendees have %+v, expected the first 13 to 22 s behind, and a range from the start for the second", statuses)
+	}
+}
+
+func TestSeekIntoALongCutContinuesAfterIt(t *testing.T) {
+	t.Parallel()
+	options := newRewindOptions(t, rewindHomes, 2, 12*time.Second, "")
+	options.HasCommands = true
+	scheduleFault(&options, 28*time.Second, func(simulation *simulator.Simulation) {
+		simulation.GetProducer().GiveCommand(0, simulator.Request{Kind: control.CutRewind, Cut: checker.Period{Start: time.Second, End: 23 * time.Second}})
+	})
+	addRewinds(&options, 30*time.Second, 0, 1, 26*time.Second, 1)
+	result := runSimulation(t, options).Result
+	checkNoViolations(t, result)
+	checkAtMost(t, "rewind_start_p99_ms", result.Total.RewindStartP99, 300)
 }
 
 func TestRewindersHandOverTheirConsumersAndReturn(t *testing.T) {

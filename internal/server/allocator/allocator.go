@@ -33,6 +33,10 @@ type Copy struct {
 	Decision
 }
 
+// A paused earning group resumes with key frames, which all groups before it are sent too. While cells resume one after another, they
+// add a BurstDuration in each half second, so after a freeze the groups need resumeFactor times their mean rate.
+const resumeFactor = 1.5
+
 // State is the stage of a Copy.
 type State uint8
 
@@ -157,7 +161,11 @@ func (capacity *Capacity) decideGroup(group []Copy, precedingRate float64, rates
 	// An earning group may be larger than the whole limit, and without it the cell would never have credit. So it only has to
 	// begin in the first quarter. A later one would exhaust the headroom before the preceding groups have earned.
 	limit := budget.getClassLimit(class, rates)
-	isPaused := capacity.CanPause && !isPlaying && precedingRate+rate > limit && (class != EarningClass || precedingRate >= limit/4)
+	neededRate := precedingRate + rate
+	if class == EarningClass && wasPaused && capacity.IsResuming {
+		neededRate *= resumeFactor
+	}
+	isPaused := capacity.CanPause && !isPlaying && neededRate > limit && (class != EarningClass || precedingRate >= limit/4)
 	for index := range group {
 		switch own := &group[index]; {
 		case own.State == Evicted:

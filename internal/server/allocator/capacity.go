@@ -65,6 +65,8 @@ type Conditions struct {
 	IsIdle, IsRefusingAudio bool
 	// IsDeferringChunks is true for ReportDelay after a planned chunk has had to wait for the budget.
 	IsDeferringChunks bool
+	// IsResuming is true for ReportDelay after a freeze of the cell.
+	IsResuming bool
 	// IsYieldingFloor is true while the floor pays for the video of other cells first.
 	IsYieldingFloor bool
 }
@@ -97,6 +99,8 @@ type Capacity struct {
 	CanPause bool
 	// CanEarn is true if the video that the members could play earns more than the floor, and NeedsCredit if it does not amply yet.
 	CanEarn, NeedsCredit bool
+	// IsResuming is that of Conditions.
+	IsResuming bool
 	// IsFull is true while the bursts of the present copies exhaust the budget, whatever their mean rate leaves.
 	IsFull bool
 	// IsAdmittingAudioOnly is true while newcomers get no video.
@@ -109,9 +113,10 @@ func EstimateCapacity(conditions *Conditions) Capacity {
 	// The whole meeting has no floor, so under its limit every copy with enough players raises the budget.
 	isLimited := conditions.MeetingRate < conditions.Allowance && !conditions.IsHoldingPlan && !conditions.IsIdle
 	capacity := Capacity{
-		CanEarn:  hasCredit || isLimited || conditions.PossibleDelivery > earningMargin*conditions.BreakEvenRate,
-		IsFull:   conditions.IsDeferringChunks,
-		CanPause: conditions.IsHoldingPlan || conditions.IsIdle || conditions.IsRefusingAudio,
+		CanEarn:    hasCredit || isLimited || conditions.PossibleDelivery > earningMargin*conditions.BreakEvenRate,
+		IsResuming: conditions.IsResuming,
+		IsFull:     conditions.IsDeferringChunks,
+		CanPause:   conditions.IsHoldingPlan || conditions.IsIdle || conditions.IsRefusingAudio,
 	}
 	capacity.NeedsCredit = capacity.CanEarn && conditions.Allowance < ampleCreditRatio*conditions.FloorRate
 	switch {

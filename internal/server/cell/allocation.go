@@ -90,7 +90,7 @@ func (loop *allocationLoop) measureConditions() allocator.Conditions {
 		AudioJoinBytes:   loop.tracker.GetAudioBacklogBytes() + float64(budget.GetQueuedCount()*audioJoinBytes),
 		IsAwaitingCredit: planner.funding.isAwaitingCredit(), IsHoldingPlan: planner.funding.isHoldingPlan(), IsYieldingFloor: planner.isYieldingFloor(),
 		IsDeferringChunks: loop.now.Sub(planner.gate.lastDeferral) < allocator.ReportDelay,
-		IsIdle:            planner.lastIdle == loop.now, IsRefusingAudio: budget.IsVideoBlocked(loop.now),
+		IsIdle:            planner.lastIdle == loop.now, IsRefusingAudio: budget.IsVideoBlocked(loop.now), IsResuming: loop.now.Sub(loop.freezeEnd) < allocator.ReportDelay,
 	}
 	if !conditions.IsIdle && !loop.tracker.IsRecovering() {
 		conditions.BacklogAge = loop.tracker.GetBacklogAge()

@@ -10,6 +10,9 @@ import (
 // The admissions of one tick may cost joinBurstSeconds of the cell's income, so that its server's other cells have their part.
 const joinBurstSeconds = 0.3
 
+// fullBusyShare leaves the processor time for key frames and for the reports of those who wait, below the share at which video is shed.
+const fullBusyShare = 0.6
+
 // overload holds what the plan has recently promised.
 type overload struct {
 	// expectedRates holds the delivery that the members' levels promised at each recent tick. Members report it within that time.
@@ -30,6 +33,12 @@ func (planner *loadPlanner) getServerFedAudioRate() float64 {
 // isAudioWithinFloor reports whether the region's floor pays for the audio of all clients that only servers can supply.
 func (planner *loadPlanner) isAudioWithinFloor() bool {
 	return planner.getServerFedAudioRate() < egress.GetCapRate(0, 0, float64(planner.reportCount))
+}
+
+// isProcessorFull reports whether the cell has outgrown its group, so that no further cell is free, and has no time for more members.
+func (planner *loadPlanner) isProcessorFull() bool {
+	admittedCount := planner.tracker.GetMemberCount() - planner.tracker.GetWaitingCount()
+	return admittedCount > planner.config.Settings.Cells.MaxGroupSize && planner.budget.GetBusyShare() >= fullBusyShare
 }
 
 // isInJoinBurst reports whether most members of a large cell wait and the cell sends more than the cap's share of its delivery.

@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/protocol/media/stripe"
 	"example.com/meshrelay/internal/protocol/wire"
 )
@@ -106,6 +107,11 @@ func (tracker *Tracker) ForgetOutage() {
 	}
 }
 
+// isRefusedArrival reports whether member has played nowhere in the region, and Limits.IsRefusingArrivals is true.
+func (admission *admission) isRefusedArrival(member *Member) bool {
+	return admission.growth.budget.limits.IsRefusingArrivals && member.isArrival && member.firstAdmission == clock.Never
+}
+
 // admitMember gives a waiting member the highest level that is due, if its audio finds a supplier.
 func (admission *admission) admitMember(member *Member) bool {
 	admission.setWaiting(member, false)
@@ -163,7 +169,7 @@ func (admission *admission) admitWaitingMembers(applyChanges func()) {
 	failedCount, index := 0, 0
 	for ; index < len(admission.queue) && admission.growth.joinBytes > 0 && failedCount < maxFailedAdmissionCount; index++ {
 		member := admission.queue[index]
-		if !member.isWaiting || admission.topology.now.Sub(member.lastReport) >= reportTimeout || member.isAwaitingMove(admission.topology.now) {
+		if !member.isWaiting || admission.topology.now.Sub(member.lastReport) >= reportTimeout || member.isAwaitingMove(admission.topology.now) || admission.isRefusedArrival(member) {
 			continue
 		}
 		if !admission.admitMember(member) {

@@ -63,6 +63,23 @@ func TestMembersWaitWhileJoinsCannotBePaid(t *testing.T) {
 	}
 }
 
+func TestOnlyArrivalsWaitForAFullProcessor(t *testing.T) {
+	meeting := newCell(t, 1, 10e6)
+	limits := meeting.limits
+	limits.IsRefusingArrivals = true
+	meeting.setLimits(limits)
+	meeting.addPeerWithJoin(wire.Cone, "", 50e6, &wire.Join{IsArrival: true})
+	meeting.addPeer(wire.Cone, "", 50e6)
+	meeting.runTicks(50)
+	if reasons, expected := meeting.getWaitReasons(), []wire.WaitReason{wire.CapWait, wire.NotWaiting}; !slices.Equal(reasons, expected) {
+		t.Errorf("the wait reasons of an arrival and of a member from another cell are %v, expected %v", reasons, expected)
+	}
+	limits.IsRefusingArrivals = false
+	meeting.setLimits(limits)
+	meeting.runTicks(1)
+	meeting.checkPaths(0)
+}
+
 func TestWaitingMembersAreAdmittedFromTheFastestUplink(t *testing.T) {
 	meeting := newCell(t, 1, 10e6)
 	meeting.tracker.SetJoinBytes(0)

@@ -84,6 +84,10 @@ func (cell *cell) SendDirective(member *tracker.Member, directive wire.Directive
 }
 
 func (cell *cell) addPeer(reachability wire.Reachability, site string, uplinkBits int) {
+	cell.addPeerWithJoin(reachability, site, uplinkBits, &wire.Join{})
+}
+
+func (cell *cell) addPeerWithJoin(reachability wire.Reachability, site string, uplinkBits int, join *wire.Join) {
 	added := &peer{report: wire.Report{UplinkRate: uplinkBits / 8, UploadLimit: math.MaxInt32, MaxLevel: stripe.FullLevel, RoundTrip: time.Duration(20+cell.random.IntN(40)) * time.Millisecond}}
 	added.profile = tracker.Profile{Reachability: reachability, Site: site, LocalAddress: netip.MustParseAddrPort("10.0.0.1:4000"), IsPage: cell.hasPages, IsOfficeRelay: cell.addsOfficeRelay}
 	for index := range 8 {
@@ -91,7 +95,7 @@ func (cell *cell) addPeer(reachability wire.Reachability, site string, uplinkBit
 	}
 	added.id = wire.GetPeerID(added.profile.Key)
 	cell.peers, cell.peerByID[added.id] = append(cell.peers, added), added
-	added.member = cell.tracker.AddMember(cell.now, added, added.profile, &wire.Join{}, &added.report)
+	added.member = cell.tracker.AddMember(cell.now, added, added.profile, join, &added.report)
 }
 
 func (cell *cell) removePeer(index int) {

@@ -78,6 +78,8 @@ These three and [the choice of seeds](seed-selection.md) were measured only toge
 | And the cell's changes for a busy processor, as the only large region | 99.93 | 98.6 | 7.26 |
 | And these four, likewise, on a new seed | 99.991 | 99.64 | 6.64 |
 
+The excerpts' savings also counted the whole wait as the first second, so single members' audio seemed free or negative for 4 s. Correcting that changed no figure of 4,300 pages after a wait of 55 s (seed 9451).
+
 ## Handshakes that arrive together
 
 - **Backups.** Every page dialed its backup with its first delivery. In the ramp, handshakes took a quarter of the servers' time. Pages that have waited now spread those dials over two redial spreads, 17 s at 13,000.

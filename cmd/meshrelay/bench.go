@@ -60,6 +60,7 @@ func (flags *benchFlags) loadRun() (*plan.Plan, settings.Settings, error) {
 	setSpeakerBitrate(&relaySettings, source.Media.Main.Bitrate)
 	relaySettings.Speaker.MiddleBitrate = int(source.Media.MiddleBitrate)
 	relaySettings.Layout.ThumbnailCount = source.Media.ThumbnailCount
+	relaySettings.Rewind.Enabled = source.HasRewinds()
 	if err := relaySettings.ApplyAssignments(flags.Set); err != nil {
 		return nil, relaySettings, err
 	}

@@ -49,7 +49,7 @@ func GetDefaults() Settings {
 		Cells:    Cells{MinGroupSize: 500, MaxGroupSize: 2500, MergeDelay: 30 * time.Second},
 		Mesh:     getDefaultMesh(),
 		Egress:   getDefaultEgress(),
-		Rewind:   Rewind{Enabled: true, CacheBytes: maxRewindCacheBytes},
+		Rewind:   Rewind{CacheBytes: maxRewindCacheBytes},
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 	"example.com/meshrelay/internal/testbed/simulator/disk"
 )
 
-// openRewindDisk returns the server's directory of rewind segments for the program that owner starts, or nil in a run without rewinds.
+// openRewindDisk returns the server's directory of rewind segments for the program that owner starts, or nil without the setting rewind.enabled.
 // It has its own queue, as on a real server.
 func (target *Node) openRewindDisk(owner *machine) node.Disk {
 	if !target.simulation.options.Settings.Rewind.Enabled {
@@ -23,7 +23,7 @@ func (target *Node) openRewindDisk(owner *machine) node.Disk {
 	return &diskQueue{disk: target.rewindDisk, machine: owner}
 }
 
-// GetRewindDisk returns a server's directory of rewind segments. It is nil before its first start, and in a run without rewinds.
+// GetRewindDisk returns a server's directory of rewind segments. It is nil before its first start, and without the setting rewind.enabled.
 func (target *Node) GetRewindDisk() *disk.Disk { return target.rewindDisk }
 
 // controlPlayback runs apply with an attendee's program and its observer. It ignores a program that is paused or has ended.

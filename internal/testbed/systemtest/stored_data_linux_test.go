@@ -145,7 +145,7 @@ func damageOneFileOfEachKind(t *testing.T, kinds []storedKind, directory string)
 func TestEveryKindOfStoredDataPassesThroughEveryOperation(t *testing.T) {
 	t.Parallel()
 	testutil.FindProgram(t, "ffmpeg")
-	meeting, cluster := writeLoopbackRegions(t, []string{"lab"}, 3, requireProducer)
+	meeting, cluster := writeLoopbackRegions(t, []string{"lab"}, 3, requireProducer, func(cluster *config.Cluster) { cluster.Deployment.Settings.Rewind.Enabled = true })
 	servers, operatorLink := startServers(t, meeting, cluster), meeting.issueLink(t, "operator", "olga")
 	video := storeEveryKind(t, meeting, cluster)
 	getFiles := func(index int) fs.FS { return os.DirFS(meeting.getDataDirectory(cluster.Servers[index].Name)) }

@@ -25,3 +25,5 @@ A [paced limit for the site](../decisions/site-line.md#one-limit-for-the-site) e
 
 **Other seeds.** On seeds 1 to 6 of `narrow_office.yaml`, the region has 95.0% to 99.9% of its audio, without a violation. On seed 2 the worst second has only 63%.
 The margin is small: in the first version of the fix of n-relay1, 14 members that dialed another backup turned that run into 75% and `audio_stall`.
+
+**The collapse for over 10 s** is [fixed](../decisions/site-rescues.md#a-narrow-line-audio-before-video). The loss in the second of the departure remains, and the marked test now bounds that second.

@@ -5,7 +5,8 @@ The guess was that merged subtrees needed rebalancing. A dump of each site's dep
 
 All figures are simulated, one run each, with the allocator as it was before it became the default. **Office** is `office-4200 --scale 0.45`: 1,890 members in two cells, for 16 s from Go live.
 
-**State.** Two of the corrections below made a narrow office collapse, so one is reverted and the other acts only on links that probes have proven; see [the last section](#what-a-narrow-office-needed).
+**State.** Two of the corrections below seemed to make [a narrow office](#what-a-narrow-office-needed) collapse. One now acts only on links that are not congested, and the other only on proven ones.
+[The later entry](site-rescues.md) has the true cause of that collapse, and the office at full size.
 
 ## A first transmission counts as a loss
 
@@ -18,7 +19,7 @@ That verdict forbids further copies and most moves, and it lasted over 20 s. The
 | Before | 65.2 |
 | A directive is overdue only after it was sent | 91.0 |
 
-[The patch](../patches/unsent-directives.patch) counts only sent directives, and has a test.
+Only sent directives count now, unless the site is already congested.
 
 ## Video took other paths than the audio
 

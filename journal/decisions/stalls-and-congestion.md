@@ -117,7 +117,7 @@ and from 8 s on the run has 99.1% and a collateral loss of 0.0005%. Both wait fo
 **`full-office-relay`.** The relay supplies about 200 of 300 pages. The others hang below a dozen agents on Wi-Fi, in chains up to nine hops deep, whose uplinks lose packets at key frames.
 The prototype had 93% to 95% on the scenario's own seed; the code that was closest to it had 89, 84 and 94% on three others. The remedy for an operator is a second relay.
 
-**An office of 4,200** (`office-4200`) fails: 25% of the main video and 97.5% of the audio in the 20 s after Go live. One of 1,400 in a single cell has 97.4%.
+**An office of 4,200** (`office-4200`) [has since been fixed](site-rescues.md). It failed: 25% of the main video and 97.5% of the audio in the 20 s after Go live. One of 1,400 in a single cell has 97.4%.
 Two cells had 1,900 members each, and at Go live their allowance fell to little more than one copy. So the tracker merged about 15 entries into one, by hanging whole subtrees below leaves.
 A tenth to three quarters of the members were then over ten hops deep, where a balanced tree needs seven. Their video was late and earned no credit, so further entries came only after 4 s, and 83% of the video after 13 s.
 A pause of 4% of the members then took nearly all of it again; that was not traced.
@@ -125,5 +125,5 @@ Refusing further copies of the audio alone while the server is busy did not help
 The next steps are to rebalance a merged subtree instead of attaching it whole, and to rank a large site's further entries as the seeds that they are.
 With joins at 400 a second, an earlier build also marked one cell's site as congested during the start, which is what the probes now end.
 
-**Three in ten without UDP** (`no-udp`, 600). The cap limits it. Main video for them would be 35% egress. The others keep 100% of their audio and main video, and they get 99.8% of the picture, 78% of the thumbnails
+**Three in ten without UDP** (`no-udp`, 600). [The cap limits it](region-without-udp.md). Main video for them would be 35% egress. The others keep 100% of their audio and main video, and they get 99.8% of the picture, 78% of the thumbnails
 and 3% of main video, at 17.5% egress. Their audio is 98.4%; in the run that was examined, all of the loss was in the first second after Go live. By arithmetic, the whole cap would buy main video for a third of them. The plan leaves that for key frames and rescues.

@@ -6,6 +6,7 @@ import (
 
 	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/scenario"
+	"example.com/meshrelay/internal/testbed/simulator"
 )
 
 // This is deep-cascade for one cell.
@@ -44,6 +45,15 @@ func TestLargeOfficeOnANarrowLineKeepsItsAudioWhenItsRelaysLeave(t *testing.T) {
 	checkAtLeast(t, "audio_on_time", result.Total.AudioOnTime, 0.85)
 	checkAtLeast(t, "audio_on_time from 2 s after the departure", getMean(result, 3, 5, getAudioShare), 0.95)
 	checkAtLeast(knownbug.ExpectFailure(t, "U12", `^audio_on_time at the departure is (\S+),`).WithMinimum(0.4), "audio_on_time at the departure", getMean(result, 1, 2, getAudioShare), 0.999)
+}
+
+// This is office-wifi with a fifth of its members.
+func TestOfficeOnStallingWiFiHasGoodSessions(t *testing.T) {
+	t.Parallel()
+	source := loadScenario(t, "../../../scenarios/office-wifi.yaml", 0.2, simulator.Overrides{Warmup: 6 * time.Second, Duration: 19 * time.Second})
+	result := simulateWithoutViolation(t, source)
+	checkAtLeast(t, "main_on_time", result.Total.MainOnTime, 0.9)
+	checkAtLeast(knownbug.ExpectFailure(t, "n-office11", `^good_session_share is (\S+),`).WithMinimum(0.15), "good_session_share", result.Total.GoodSessionShare, 0.97)
 }
 
 // The groups move back from 17 s to 22 s, and meanwhile the two regions divide a floor that the audience needs.

@@ -14,6 +14,7 @@ import (
 	"example.com/meshrelay/internal/driver/native"
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/recording/segment"
+	"example.com/meshrelay/internal/server/rewindstore"
 )
 
 // recoveryDirectoryName is in the root of an empty ext4 file system.
@@ -81,7 +82,7 @@ func copyDataDirectory(ctx context.Context, sourceDirectory, targetDirectory str
 		return archive.Verdict{}, fmt.Errorf("%s has %d entries, expected a new or empty directory; move them away first", targetDirectory, len(entries))
 	}
 	isOutdated := hasFile(filepath.Join(sourceDirectory, outdatedMarkerName))
-	options.Source, options.ExcludedDirectories = os.DirFS(sourceDirectory), []string{rehearsalDirectoryName, recoveryDirectoryName}
+	options.Source, options.ExcludedDirectories = os.DirFS(sourceDirectory), []string{rehearsalDirectoryName, recoveryDirectoryName, rewindstore.DirectoryName}
 	options.WriteFile = func(path string, data []byte) error {
 		if options.IsRestore && control.IsFileName(path) {
 			data = control.MarkRestoredFile(data)

@@ -259,10 +259,15 @@ func storeEveryKind(t *testing.T, meeting *meeting, cluster *config.Cluster) []b
 	for index := range cluster.Servers {
 		checkStatus(t, newConsoleClient(t, meeting, cluster, index, "attendee", "val"), http.MethodPost, "server-only", "", http.StatusNoContent)
 	}
-	hasRewindSegments := func() bool {
-		return len(storedKind{patterns: []string{rewindPattern}}.listFiles(os.DirFS(meeting.getDataDirectory("lab-1")))) > 0
-	}
+	rewindKind := storedKind{patterns: []string{rewindPattern}}
+	hasRewindSegments := func() bool { return len(rewindKind.listFiles(os.DirFS(meeting.getDataDirectory("lab-1")))) > 0 }
 	testutil.WaitUntil(t, "a server has rewind segments", hasRewindSegments)
+	backupDirectory := t.TempDir()
+	startProcess(t, nil, "recording", "backup", "--config", config.GetServerConfigPath(meeting.directory, "lab-1"), "--out", backupDirectory).
+		expectExit(t, unverifiedExitCode, "")
+	if paths := rewindKind.listFiles(os.DirFS(backupDirectory)); len(paths) > 0 {
+		t.Errorf("the backup of the live meeting has the rewind segments %q, expected none", paths)
+	}
 	submitActions(t, producer, control.Action{Kind: control.EndMeeting})
 	testutil.WaitUntil(t, "the end has removed the rewind segments", func() bool { return !hasRewindSegments() })
 	testutil.CheckNoError(t, producer.Call(t.Context(), http.MethodPost, replayPath, console.ReplayRequest{}, &struct{}{}))

@@ -36,6 +36,8 @@ const (
 	startTime                  = clock.Instant(time.Minute)
 	// settleTime lets the speaker connect, or learn of a change.
 	settleTime = 300 * time.Millisecond
+	// initiationType is the first byte of a handshake's first packet. The protocol version follows it.
+	initiationType = 1
 )
 
 var speakerAddress = netip.MustParseAddrPort("192.0.2.100:40000")
@@ -73,6 +75,8 @@ type stubServer struct {
 	// otherEpoch is 0, or that of another running program.
 	otherEpoch   media.Epoch
 	restrictions []control.Restriction
+	// hasOtherVersion changes the protocol version of each initiation that the server receives.
+	hasOtherVersion bool
 }
 
 // port is the node.Network of one address.
@@ -88,6 +92,9 @@ func (sender port) SendPacket(destination node.Endpoint, packet []byte) {
 	}
 	for _, server := range sender.servers {
 		if server.address == destination.Address && !server.isSilent {
+			if server.hasOtherVersion && packet[0] == initiationType {
+				packet[1]++
+			}
 			sender.ScheduleAfter(uplinkDelay, func() { server.table.HandlePacket(sender.Now.Add(serverClockOffset), source, packet) })
 		}
 	}

@@ -37,6 +37,8 @@ type serverLink struct {
 	nextDialTime     clock.Instant
 	// refusalReason is the server's last refusal since it accepted a session.
 	refusalReason string
+	// otherVersion is 0, or the protocol version that the server has stated since it accepted a session.
+	otherVersion uint64
 	// triesStream is true from a dial's timeout until a session over UDP.
 	triesStream bool
 	stream      streamState
@@ -222,6 +224,10 @@ func (handler *sessionHandler) HandleClosed(now clock.Instant, closed *session.S
 	link := getLink(closed)
 	if link.dialing == closed {
 		link.dialing, link.triesStream = nil, link.triesStream || errors.Is(err, session.ErrDialTimeout)
+	}
+	if mismatch, isMismatch := errors.AsType[*session.VersionError](err); isMismatch && mismatch.RemoteVersion != link.otherVersion {
+		link.otherVersion = mismatch.RemoteVersion
+		handler.env.Logger.Error("server runs another release; install the same one here", "server", handler.config.Deployment.GetServer(link.id).Name, "error", mismatch)
 	}
 	if refusal, isRefused := errors.AsType[*session.RefusedError](err); isRefused {
 		link.nextDialTime = now.Add(refusalRetryDelay)

@@ -50,6 +50,8 @@ type Status struct {
 	State State
 	// RefusalReason is the cause of the Refused state.
 	RefusalReason string
+	// OtherProtocolVersion is 0, or that of a server of another release while no server is connected.
+	OtherProtocolVersion uint64
 	// Epoch is 0 until the program has taken the speaker ID.
 	Epoch                media.Epoch
 	ConnectedServerCount int
@@ -191,6 +193,9 @@ func (speaker *Speaker) GetStatus(now clock.Instant) Status {
 	for _, link := range speaker.links {
 		if link.isResponsive(now) {
 			status.ConnectedServerCount++
+		}
+		if speaker.forwarder == nil {
+			status.OtherProtocolVersion = max(status.OtherProtocolVersion, link.otherVersion)
 		}
 	}
 	return status

@@ -148,7 +148,7 @@ func (table *Table) handleDialTimer(now clock.Instant, attempt *dial) {
 	case now < attempt.endTime:
 		table.transmitInitiation(now, attempt)
 	case attempt.remoteVersion != 0:
-		table.closeWithError(now, session, fmt.Errorf("%w from %v: its protocol version is %d, expected %d", ErrDialTimeout, session.endpoint.Address, attempt.remoteVersion, ProtocolVersion))
+		table.closeWithError(now, session, fmt.Errorf("%w from %v: %w", ErrDialTimeout, session.endpoint.Address, &VersionError{attempt.remoteVersion}))
 	default:
 		table.closeWithError(now, session, fmt.Errorf("%w from %v within %v", ErrDialTimeout, session.endpoint.Address, attempt.endTime.Sub(attempt.startTime)))
 	}

@@ -3,6 +3,7 @@ package session
 import (
 	"crypto/cipher"
 	"errors"
+	"fmt"
 	"time"
 
 	"example.com/meshrelay/internal/base/clock"
@@ -26,6 +27,13 @@ type RefusedError struct {
 }
 
 func (err *RefusedError) Error() string { return "session refused: " + err.Reason }
+
+// VersionError is wrapped with ErrDialTimeout if the responder has stated another ProtocolVersion. That notice is not authenticated.
+type VersionError struct{ RemoteVersion uint64 }
+
+func (err *VersionError) Error() string {
+	return fmt.Sprintf("its protocol version is %d, expected %d", err.RemoteVersion, ProtocolVersion)
+}
 
 // Handler receives a table's events. It must not retain credential or plaintext.
 type Handler interface {

@@ -62,6 +62,9 @@ func listWarnings(status *speaker.Status) []string {
 	if status.RefusalReason != "" {
 		warnings = append(warnings, status.RefusalReason)
 	}
+	if status.OtherProtocolVersion != 0 {
+		warnings = append(warnings, fmt.Sprintf("the servers run another release, with protocol version %d: reload this page or, if you use the meshrelay agent, install their release", status.OtherProtocolVersion))
+	}
 	if status.IsCongested {
 		warnings = append(warnings, "your connection is too slow for the video, so attendees miss frames")
 	}

@@ -5,6 +5,7 @@ import (
 	"math"
 	"net/http"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -22,7 +23,10 @@ import (
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
-const isPlayingLive = `document.querySelector("#phase").textContent === "Live"`
+const (
+	isPlayingLive = `document.querySelector("#phase").textContent === "Live"`
+	getElapsedMs  = "(probe.status.rewind.position_ms - probe.status.rewind.start_ms)"
+)
 
 // killServerOf kills the server that tracks the attendee with subject.
 func (meeting *rewindMeeting) killServerOf(subject string) {
@@ -149,7 +153,6 @@ func (page *page) checkSeekBar() {
 	page.run(chromedp.KeyEvent("k"))
 	page.waitForText("#phase", "Paused")
 	page.click("#rewind-position")
-	const getElapsedMs = "(probe.status.rewind.position_ms - probe.status.rewind.start_ms)"
 	middleMs := getValue[float64](page, "(probe.status.rewind.live_ms - probe.status.rewind.start_ms) / 2")
 	page.waitForTrue(fmt.Sprintf("Math.abs(%s - %f) < 4000", getElapsedMs, middleMs))
 	page.pressSeekKey(kb.ArrowRight)
@@ -257,6 +260,36 @@ func TestPageOffersWhatItMissedAndTheAgentsPageRewinds(t *testing.T) {
 	// A WHEP viewer shares the agent's playout.
 	browser.openPage(link, withoutWebCodecs).waitForPicture("#stage", laterPicture)
 	agentPage.waitForTrue(isPlayingLive + ` && document.querySelector("#rewind").hidden`)
+}
+
+func TestRewindKeepsItsPositionThroughARestartOfTheCoreAndAPauseOfAllServers(t *testing.T) {
+	runInParallel(t)
+	meeting := startRewindMeeting(t)
+	viewer := meeting.joinPage(startBrowser(t), "viewer", "")
+	sendSignal := func(signal syscall.Signal) {
+		for _, process := range meeting.cluster.Processes {
+			testutil.CheckNoError(t, process.SendSignal(signal))
+		}
+	}
+	// This outlasts the 8 s for which the page plays without a server.
+	meeting.handOver(20 * time.Second)
+	viewer.pressSeekKey(kb.Home)
+	viewer.waitForTrue("probe.status.rewind.server_bytes > 0")
+	viewer.run(chromedp.KeyEvent("k"))
+	viewer.waitForText("#phase", "Paused")
+	viewer.execute("window.oldBytes = probe.status.server_bytes")
+	viewer.selectSharing("server-only")
+	viewer.waitForTrue("probe.status.server_bytes < oldBytes && probe.status.rewind.is_paused && probe.status.rewind.has_range && " + getElapsedMs + " < 8000")
+	viewer.pressLabeledButton("Play")
+	viewer.waitForPicture("#stage", earlierPicture)
+
+	sendSignal(syscall.SIGSTOP)
+	viewer.waitForText("#notice", "No server answers")
+	stoppedMs := getValue[int](viewer, getElapsedMs)
+	sendSignal(syscall.SIGCONT)
+	viewer.waitForTrue(fmt.Sprintf(`%s > %d + 1000 && document.querySelector("#phase").textContent === "Behind live"`, getElapsedMs, stoppedMs))
+	viewer.waitForPicture("#stage", earlierPicture)
+	viewer.checkTrue(`document.querySelector("#missed").hidden`)
 }
 
 func TestTimeStretchKeepsThePitchWithoutClicks(t *testing.T) {

@@ -9,6 +9,7 @@ import { formatPercent, translate } from "./messages.js";
 import { hostPeerLinks } from "./peer_links.js";
 import { getClockLeadMs } from "./playback_clock.js";
 import { shuffleServers } from "./regions.js";
+import { getResumeCommand } from "./rewind_control.js";
 import { acceptServerList, findRetirement } from "./retired_servers.js";
 
 const workerPath = "/assets/peer_worker.js";
@@ -71,6 +72,7 @@ export class PeerSource {
     if (!needsRestart || !this.#worker) return;
     const linkPort = this.#replaceLinks();
     this.#worker.postMessage({ restart: { linkPort } }, linkPort ? [linkPort] : []);
+    this.#sendCommand({ rewind: getResumeCommand(this.rewind) });
   }
 
   /** @param {string} language */

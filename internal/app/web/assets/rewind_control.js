@@ -54,6 +54,15 @@ function getShare({ start_ms: startMs, live_ms: liveMs }, positionMs) {
   return Math.min(Math.max((positionMs - startMs) / Math.max(liveMs - startMs, 1), 0), 1);
 }
 
+/**
+ * Returns the command with which a new core continues the rewind of status, if there is one.
+ * @param {RewindStatus} [status]
+ * @returns {RewindCommand | undefined}
+ */
+export function getResumeCommand(status) {
+  return status?.is_active && status.has_range ? { position_ms: status.position_ms, is_paused: status.is_paused, rate: status.rate } : undefined;
+}
+
 export class RewindControl {
   /** Why the rewound media does not play or has jumped, or empty. */
   notice = "";
@@ -118,9 +127,7 @@ export class RewindControl {
   }
 
   #storePosition() {
-    const status = this.activeStatus;
-    const command = status?.has_range ? { position_ms: status.position_ms, is_paused: status.is_paused, rate: status.rate } : this.#restoredCommand;
-    tabStorage.setItem(storageKey, JSON.stringify(command ?? null));
+    tabStorage.setItem(storageKey, JSON.stringify(getResumeCommand(this.activeStatus) ?? this.#restoredCommand ?? null));
   }
 
   /**

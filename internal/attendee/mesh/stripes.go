@@ -1,12 +1,11 @@
 package mesh
 
 import (
-	"context"
-	"log/slog"
 	"slices"
 	"time"
 
 	"example.com/meshrelay/internal/base/clock"
+	"example.com/meshrelay/internal/base/node"
 	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/protocol/media/manifest"
 	"example.com/meshrelay/internal/protocol/media/stripe"
@@ -171,7 +170,7 @@ func (table *stripeTable) getResumeTime(stripes stripe.Mask) clock.Instant {
 
 func (table *stripeTable) logLeases(stripes stripe.Mask) {
 	for index := range stripes.IterateIndices() {
-		if state := &table.states[index]; state.isLeased && table.env.Logger.Enabled(context.Background(), slog.LevelDebug) {
+		if state := &table.states[index]; state.isLeased && node.IsDebugEnabled(table.env.Logger) {
 			table.env.Logger.Debug("stripe leased", "stripe", index, "has_delivered", state.hasDelivered, "is_faulty", state.isFaulty, "reason", state.faultReason,
 				"assigned_for", table.now.Sub(state.assignTime), "delay", table.getDelay(state), "lag", state.lag)
 		}

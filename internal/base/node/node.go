@@ -12,7 +12,6 @@ package node
 
 import (
 	"io"
-	"log/slog"
 	"math/rand/v2"
 	"net/netip"
 	"time"
@@ -114,5 +113,5 @@ type Environment struct {
 	GetStreamState func(destination Endpoint) StreamState
 	// RetainBytes returns an immutable copy of data. The simulator shares equal copies among nodes.
 	RetainBytes func(data []byte) []byte
-	Logger      *slog.Logger
+	Logger      *Logger
 }

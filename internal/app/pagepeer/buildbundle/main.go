@@ -21,12 +21,18 @@ import (
 const (
 	runtimeFileName = "wasm_exec.js"
 	// windowBits lets the window cover the whole module.
-	windowBits = 24
+	windowBits     = 24
+	internalPrefix = "example.com/meshrelay/internal/"
 )
 
 var (
 	modules     = [...]struct{ packageName, fileName string }{{"pagepeer", "peer.wasm.br"}, {"pagespeaker", "speaker.wasm.br"}}
 	errOutdated = errors.New("was not built from the current sources: run `make module` and commit the result")
+	// coldPackages do little work for each live packet. They are compiled without inlining, which shrinks every attendee's download.
+	coldPackages = []string{
+		"encoding/json", "reflect", "fmt", "strconv", "internal/strconv", "os", "syscall", "internal/poll", "github.com/flynn/noise", "crypto/internal/fips140/nistec/...",
+		internalPrefix + "attendee/rewind", internalPrefix + "protocol/wire/rewindwire", internalPrefix + "protocol/control", internalPrefix + "driver/sdptext",
+	}
 )
 
 func main() {
@@ -93,8 +99,11 @@ func compileModule(ctx context.Context, packageName string) ([]byte, error) {
 	}
 	defer func() { _ = os.RemoveAll(directory) }()
 	path := filepath.Join(directory, "module.wasm")
-	command := exec.CommandContext(ctx, "go", "build", "-trimpath", "-buildvcs=false", "-ldflags=-s -w -buildid=", "-o", path,
-		"example.com/meshrelay/internal/app/"+packageName)
+	arguments := []string{"build", "-trimpath", "-buildvcs=false", "-ldflags=-s -w -buildid=", "-o", path}
+	for _, pattern := range coldPackages {
+		arguments = append(arguments, "-gcflags="+pattern+"=-l")
+	}
+	command := exec.CommandContext(ctx, "go", append(arguments, internalPrefix+"app/"+packageName)...)
 	command.Env = append(os.Environ(), "GOOS=js", "GOARCH=wasm", "GOWASM=", "GOEXPERIMENT=", "CGO_ENABLED=0")
 	if output, err := command.CombinedOutput(); err != nil {
 		return nil, fmt.Errorf("compile the module: %w: %s", err, output)

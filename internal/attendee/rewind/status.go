@@ -12,7 +12,7 @@ type Player interface {
 	HandleJump(now clock.Instant)
 }
 
-// WaitReason tells why a rewind that is not paused plays nothing.
+// WaitReason tells why a rewind plays nothing. One that is paused has only ServerWait.
 type WaitReason string
 
 // The reasons to wait.
@@ -70,9 +70,10 @@ func (client *Client) GetStatus() Status {
 		IsReducedQuality: client.output.isReduced, CacheBytes: int64(client.cache.byteCount), Counters: client.counters,
 	}
 	switch {
-	case !playback.isActive || playback.isPaused || playback.isRunning:
+	case !playback.isActive || playback.isRunning || playback.isPaused && client.lease.isValid():
 	case client.lease.isOverdue():
 		status.WaitReason = ServerWait
+	case playback.isPaused:
 	case client.fetcher.isRefused():
 		status.WaitReason = CapWait
 	default:

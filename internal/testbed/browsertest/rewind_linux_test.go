@@ -284,12 +284,20 @@ func TestRewindKeepsItsPositionThroughARestartOfTheCoreAndAPauseOfAllServers(t *
 	viewer.waitForPicture("#stage", earlierPicture)
 
 	sendSignal(syscall.SIGSTOP)
-	viewer.waitForText("#notice", "No server answers")
+	viewer.waitForText("#slate", "No server answers")
+	viewer.checkTrue(`probe.getTiles("#stage").length === 0`)
 	stoppedMs := getValue[int](viewer, getElapsedMs)
 	sendSignal(syscall.SIGCONT)
 	viewer.waitForTrue(fmt.Sprintf(`%s > %d + 1000 && document.querySelector("#phase").textContent === "Behind live"`, getElapsedMs, stoppedMs))
 	viewer.waitForPicture("#stage", earlierPicture)
-	viewer.checkTrue(`document.querySelector("#missed").hidden`)
+	viewer.checkTrue(`document.querySelector("#missed").hidden && !` + hasRequestedWHEP)
+
+	// A paused page would not learn of a cut either.
+	viewer.pressLabeledButton("Pause")
+	viewer.waitForText("#phase", "Paused")
+	sendSignal(syscall.SIGSTOP)
+	viewer.waitForTrue(`probe.getTiles("#stage").length === 0`)
+	sendSignal(syscall.SIGCONT)
 }
 
 func TestTimeStretchKeepsThePitchWithoutClicks(t *testing.T) {

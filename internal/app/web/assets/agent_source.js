@@ -103,6 +103,7 @@ export class AgentSource extends EndpointSource {
     };
     const handleFailure = (/** @type {unknown} */ error) => {
       this.interruption = error instanceof RequestError ? formatError(error) : translate(hasAnswered ? "agent_no_media" : "agent_silent");
+      this.rewind = undefined;
       this.backupTime = 0;
       this.backupReason = this.interruption;
     };

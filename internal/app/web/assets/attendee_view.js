@@ -187,7 +187,7 @@ export class AttendeeView {
       setPill("phase", phase ? translate("reconnecting") : translate("connecting"), "warning");
       const cause = navigator.onLine || !source.interruption ? `${source.interruption} ${this.#getNetworkHint()}`.trim() : translate("offline");
       // Media can outlast the event stream.
-      showSlate(hasSpeaker ? "" : translate(phase ? "reconnecting" : "connecting"), cause, "busy");
+      showSlate(hasSpeaker ? "" : translate(phase ? "reconnecting" : "connecting"), (rewind?.wait_reason && this.#rewind?.notice) || cause, "busy");
     } else if (phase === "waiting") {
       setPill("phase", translate("phase_waiting"), "neutral");
       showSlate(translate("waiting"), translate("waiting_detail"), "waiting");
@@ -232,13 +232,14 @@ export class AttendeeView {
       const endTime = (this.#stageNames.get(speakerID)?.time ?? Infinity) + departureDelayMs;
       return mediaTime <= endTime && endTime < now;
     };
-    // A rewind has no thumbnails, and its speakers may have left the stage.
-    const pictures = received.map((picture, index) => (picture && (rewindText.isActive ? index > 0 : hasDeparted(picture.speakerID, now - picture.ageMs)) ? undefined : picture));
+    // A rewind has no thumbnails, and its speakers may have left the stage. Without a server it shows nothing, since that may be cut.
+    const rewind = this.#rewind?.activeStatus;
+    const pictures = received.map((picture, index) => (picture && (rewind ? index > 0 || rewind.wait_reason === "server" : hasDeparted(picture.speakerID, now - picture.ageMs)) ? undefined : picture));
     const [main] = pictures;
     if (main || !source.player.isConnected) this.#lastPictureTime = now;
     if (talkingIDs.length > 0) this.#lastTalker = { speakerID: talkingIDs[0], time: now };
     const hasRecentTalker = isLive && source.player.isConnected && now - this.#lastTalker.time < pictureTimeoutMs &&
-      (rewindText.isActive || !hasDeparted(this.#lastTalker.speakerID, this.#lastTalker.time));
+      (rewind ? rewind.wait_reason !== "server" : !hasDeparted(this.#lastTalker.speakerID, this.#lastTalker.time));
     const stageID = main?.speakerID ?? (hasRecentTalker ? this.#lastTalker.speakerID : 0);
     if (stageID !== this.#stageSpeaker.speakerID) this.#stageSpeaker = { speakerID: stageID, time: now };
     const unseenIDs = new Set(talkingIDs);
@@ -258,7 +259,7 @@ export class AttendeeView {
     const { speakerID: unseenID, time: unseenTime } = this.#unseenTalker;
     const unseenName = now - unseenTime < talkerTimeoutMs && unseenID !== stageID ? this.#getName(unseenID, now) : "";
     // Without a speaker, the slate names the cause of a wait.
-    const rewindNotice = stageID !== 0 || !this.#rewind?.activeStatus?.wait_reason ? this.#rewind?.notice : "";
+    const rewindNotice = stageID !== 0 || !rewind?.wait_reason ? this.#rewind?.notice : "";
     setText("notice", [unseenName && unseenName !== pendingName && translate("speaker_talking", { name: unseenName }), quality, languageNotice, rewindNotice].filter(Boolean).join(" · "));
     return stageID !== 0;
   }

@@ -50,7 +50,8 @@ export async function watchMeeting(view, primary, createBackup) {
         });
       };
       timer = setInterval(() => {
-        if (performance.now() < primary.backupTime || !createBackup) {
+        // A backup plays live, and a rewind waits for its servers instead.
+        if (performance.now() < primary.backupTime || !createBackup || primary.rewind?.is_active) {
           if (!backup || performance.now() > handoverDeadline || rankPlayback(primary) >= rankPlayback(backup)) {
             backupController?.abort();
             backupController = undefined;

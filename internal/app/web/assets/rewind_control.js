@@ -40,6 +40,7 @@ const loadingNoticeDelayMs = 800;
 const noticeDurationMs = 5000;
 // For this time after a command, a focused seek bar tells a screen reader of its position.
 const announcementMs = 700;
+const landscapePhoneQuery = matchMedia("(max-height: 440px) and (orientation: landscape)");
 const clockFormat = new Intl.DateTimeFormat(locale, { timeStyle: "medium" });
 
 /** @param {number} durationMs */
@@ -63,6 +64,12 @@ export function getResumeCommand(status) {
   return status?.is_active && status.has_range ? { position_ms: status.position_ms, is_paused: status.is_paused, rate: status.rate } : undefined;
 }
 
+/** On a phone in landscape the bar replaces the title, so that it takes no height from the picture. Full screen has no title. */
+function positionBar() {
+  const [bar, predecessor] = ["rewind", landscapePhoneQuery.matches && !document.fullscreenElement ? "title" : "meeting"].map((id) => getElement(id, HTMLElement));
+  if (predecessor.nextElementSibling !== bar) predecessor.after(bar);
+}
+
 export class RewindControl {
   /** Why the rewound media does not play or has jumped, or empty. */
   notice = "";
@@ -75,6 +82,7 @@ export class RewindControl {
   /** @type {number | undefined} The seek bar's value at a seek that awaits the range. */
   #pendingShare;
   #isDragging = false;
+  #wasAvailable = false;
   #commandTime = -Infinity;
   #playTime = 0;
   #activeTime = -Infinity;
@@ -92,6 +100,9 @@ export class RewindControl {
     this.#seekBar.addEventListener("change", () => this.#seekToShare(this.#seekBar.valueAsNumber));
     this.#seekBar.addEventListener("keydown", (event) => this.#handleKey(event));
     addEventListener("pagehide", () => this.#storePosition());
+    positionBar();
+    landscapePhoneQuery.addEventListener("change", positionBar);
+    document.addEventListener("fullscreenchange", positionBar);
   }
 
   /** The status while the page does not play live. */
@@ -135,7 +146,7 @@ export class RewindControl {
    * @param {import("./attendee_view.js").Source} source
    */
   watchForOutage(source) {
-    this.#offer.watchSource(source);
+    if (this.#wasAvailable) this.#offer.watchSource(source);
   }
 
   /**
@@ -147,14 +158,16 @@ export class RewindControl {
     const now = performance.now();
     this.#source = status && source;
     setVisible("rewind", Boolean(status));
-    this.#offer.watchSource(source);
+    this.#wasAvailable ||= Boolean(status);
+    this.watchForOutage(source);
     this.#offer.render(Boolean(status));
     if (status && this.#restoredCommand) this.#sendCommand(this.#restoredCommand);
     if (status || source.meeting?.is_rewind_off) this.#restoredCommand = undefined;
     if (status?.has_range && this.#pendingShare !== undefined) this.#seekToShare(this.#pendingShare);
     if (this.activeStatus) this.#activeTime = now;
     if (!this.activeStatus?.wait_reason) this.#playTime = now;
-    source.player.isSuspended = Boolean(this.activeStatus?.is_paused || this.activeStatus?.wait_reason);
+    // A picture that no server has confirmed expires.
+    source.player.isSuspended = Boolean(this.activeStatus?.is_paused || this.activeStatus?.wait_reason) && this.activeStatus?.wait_reason !== "server";
     this.notice = source.meeting?.is_rewind_off && now - this.#activeTime < noticeDurationMs ? translate("rewind_off") : this.#describePlayback(now);
     if (!status) return;
     this.#renderButtons(status);

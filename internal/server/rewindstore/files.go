@@ -17,6 +17,8 @@ const (
 	maxFileBytes = 12 << 20
 	// A failed write removes the oldest 1 in freedShareDivisor files.
 	freedShareDivisor = 8
+	// datesName takes the position of the slot in the name of the file of commandDates.
+	datesName = "dates"
 )
 
 // segmentFiles keeps one file for each slot of one meeting, in a directory of its own. A torn file fails its checksum.
@@ -28,20 +30,30 @@ type segmentFiles struct {
 	// slots is sorted, and is valid once isListed.
 	slots               []rewindwire.Slot
 	isListed, isFailing bool
+	// hasDates is true while the file of the commands' dates may exist.
+	hasDates bool
 }
 
 func (files *segmentFiles) getName(slot rewindwire.Slot) string {
 	return fmt.Sprintf("%s%d", files.prefix, slot)
 }
 
-// listFiles finds the meeting's files, and removes all others. A directory that cannot be listed counts as empty.
-func (files *segmentFiles) listFiles() {
+// listFiles finds the meeting's files, and removes all others. A directory that cannot be listed counts as empty. It first
+// passes the stored dates to addDates, unless they are missing or damaged.
+func (files *segmentFiles) listFiles(addDates func(encoded []byte)) {
+	files.disk.Submit(node.DiskRequest{Operation: node.DiskRead, Name: files.prefix + datesName, Length: maxFileBytes}, func(_ clock.Instant, result node.DiskResult) {
+		if encoded, err := datesFormat.ParseEnvelope(result.Data); err == nil {
+			addDates(encoded)
+		}
+	})
 	files.disk.Submit(node.DiskRequest{Operation: node.DiskList}, func(_ clock.Instant, result node.DiskResult) {
 		files.noteResult(result.Err)
 		for _, file := range result.Files {
 			number, isOwn := strings.CutPrefix(file.Name, files.prefix)
 			if slot, err := strconv.ParseInt(number, 10, 32); isOwn && err == nil {
 				files.slots = append(files.slots, rewindwire.Slot(slot))
+			} else if isOwn && number == datesName {
+				files.hasDates = true
 			} else {
 				files.disk.Submit(node.DiskRequest{Operation: node.DiskRemove, Name: file.Name}, nil)
 			}
@@ -49,6 +61,19 @@ func (files *segmentFiles) listFiles() {
 		slices.Sort(files.slots)
 		files.isListed = true
 	})
+}
+
+func (files *segmentFiles) writeDates(encoded []byte) {
+	files.hasDates = true
+	request := node.DiskRequest{Operation: node.DiskReplace, Name: files.prefix + datesName, Data: datesFormat.AppendEnvelope(nil, encoded)}
+	files.disk.Submit(request, func(_ clock.Instant, result node.DiskResult) { files.noteResult(result.Err) })
+}
+
+func (files *segmentFiles) removeDates() {
+	if files.hasDates {
+		files.hasDates = false
+		files.disk.Submit(node.DiskRequest{Operation: node.DiskRemove, Name: files.prefix + datesName}, nil)
+	}
 }
 
 // noteResult logs the first of consecutive failures.

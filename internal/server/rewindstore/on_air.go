@@ -18,99 +18,78 @@ const (
 	driftDivisor = 5000
 )
 
-// issueTime is the position at which a command was accepted, within errorBound.
-type issueTime struct{ position, errorBound time.Duration }
-
 // restriction is a span of the programme that is withheld: from everybody by a cut, or else from the speaker whom command names.
 type restriction struct {
-	command *control.Entry
-	// calendar is the span by the calendars of its commands. positions is the span on the current timeline, and is zero if a
-	// command could not be dated on it.
-	calendar, positions rewindwire.Span
+	command    *control.Entry
+	start, end instant
 }
 
-// getSpan returns the span in the positions of a file that is on the current timeline, or is not.
-func (rule *restriction) getSpan(isOnTimeline bool, calendarOffset time.Duration) rewindwire.Span {
-	if isOnTimeline && rule.positions != (rewindwire.Span{}) {
-		return rule.positions
-	}
-	return rewindwire.Span{Start: rule.calendar.Start - calendarOffset, End: rule.calendar.End - calendarOffset}
+func (rule *restriction) getSpan(reference instant) rewindwire.Span {
+	return rewindwire.Span{Start: rule.start.getPosition(reference), End: rule.end.getPosition(reference)}
 }
 
 // onAirRule judges stored frames by the control log as it is now. A command is dated by its issuer's monotonic clock, so that a wrong
-// calendar moves nothing. The calendars remain for a command or a segment from before a restart.
+// calendar moves nothing. The issuer's calendar remains for a command whose issuer has restarted before this region learned of it.
 type onAirRule struct {
 	snapshot     *control.Snapshot
-	timeline     timeline
+	dates        commandDates
 	restrictions []restriction
-	// issueTimes keeps the first dating of each command on timeline, which is the most exact one.
-	issueTimes map[control.EntryID]issueTime
 }
 
-func getCalendarPosition(wallTime time.Time) time.Duration { return time.Duration(wallTime.UnixNano()) }
-
-// updateRestrictions returns the earliest position at which a restriction has changed, or openEnd. position is that of now.
-func (rule *onAirRule) updateRestrictions(now clock.Instant, position, calendarOffset time.Duration, host Host) (changeStart time.Duration) {
-	dateCommand := func(entry *control.Entry) (issued issueTime, isDated bool) {
-		if issued, isDated = rule.issueTimes[entry.ID]; isDated {
-			return issued, true
+// updateRestrictions returns the earliest position at which a restriction has changed, or openEnd. current is the instant of now.
+func (rule *onAirRule) updateRestrictions(now clock.Instant, current instant, host Host) (changeStart time.Duration) {
+	dateCommand := func(entry *control.Entry) date {
+		if known, isKnown := rule.dates.byID[entry.ID]; isKnown {
+			return known
 		}
 		localTime, errorBound, isDated := host.DateCommand(now, entry.Stamp)
-		if isDated {
-			issued = issueTime{position: position - now.Sub(localTime), errorBound: errorBound + now.Sub(localTime).Abs()/driftDivisor}
-			rule.issueTimes[entry.ID] = issued
+		if !isDated {
+			return date{instant: getCalendarInstant(entry.Time)}
 		}
-		return issued, isDated
+		rule.dates.addDate(entry.ID, date{current.addDuration(localTime.Sub(now)), errorBound + now.Sub(localTime).Abs()/driftDivisor})
+		return rule.dates.byID[entry.ID]
 	}
 	var restrictions []restriction
 	for _, span := range rule.snapshot.ListOffAirSpans() {
-		// A frame's capture time has an error of its own.
-		added := restriction{command: span.Start, calendar: rewindwire.Span{Start: getCalendarPosition(span.Start.Time) - media.MaxErrorBound, End: openEnd}}
-		start, isDated := dateCommand(span.Start)
-		end := issueTime{position: openEnd}
+		start, end := dateCommand(span.Start), date{instant: instant{position: openEnd}}
 		if span.End != nil {
-			var isEndDated bool
-			end, isEndDated = dateCommand(span.End)
-			added.calendar.End, isDated = getCalendarPosition(span.End.Time), isDated && isEndDated
+			end = dateCommand(span.End)
 		}
-		if isDated {
-			added.positions = rewindwire.Span{Start: start.position - start.errorBound - media.MaxErrorBound, End: end.position + end.errorBound}
-		}
-		restrictions = append(restrictions, added)
+		// A frame's capture time has an error of its own.
+		restrictions = append(restrictions, restriction{span.Start, start.addDuration(-start.errorBound - media.MaxErrorBound), end.addDuration(end.errorBound)})
 	}
 	for _, cut := range rule.snapshot.RewindCuts {
-		added := restriction{command: cut.Entry, calendar: rewindwire.Span{Start: getCalendarPosition(cut.Start), End: getCalendarPosition(cut.End)}}
-		if issued, isDated := dateCommand(cut.Entry); isDated {
-			age := cut.Entry.Time.Sub(cut.Start)
+		added := restriction{cut.Entry, getCalendarInstant(cut.Start), getCalendarInstant(cut.End)}
+		if issued, age := dateCommand(cut.Entry), cut.Entry.Time.Sub(cut.Start); issued.timeline != (timeline{}) {
 			errorBound := issued.errorBound + age.Abs()/driftDivisor
-			added.positions = rewindwire.Span{Start: issued.position - age - errorBound, End: issued.position - cut.Entry.Time.Sub(cut.End) + errorBound}
+			added.start, added.end = issued.addDuration(-age-errorBound), issued.addDuration(cut.End.Sub(cut.Entry.Time)+errorBound)
 		}
 		restrictions = append(restrictions, added)
 	}
-	changeStart = min(findChangeStart(restrictions, rule.restrictions, calendarOffset), findChangeStart(rule.restrictions, restrictions, calendarOffset))
+	changeStart = min(findChangeStart(restrictions, rule.restrictions, current), findChangeStart(rule.restrictions, restrictions, current))
 	rule.restrictions = restrictions
 	return changeStart
 }
 
-// findChangeStart returns the earliest start of those of restrictions that others lacks, by either dating.
-func findChangeStart(restrictions, others []restriction, calendarOffset time.Duration) time.Duration {
+// findChangeStart returns the earliest start of those of restrictions that others lacks, on its own timeline or on that of current.
+func findChangeStart(restrictions, others []restriction, current instant) time.Duration {
 	known, start := make(map[restriction]bool, len(others)), openEnd
 	for _, other := range others {
 		known[other] = true
 	}
 	for _, candidate := range restrictions {
 		if !known[candidate] {
-			start = min(start, candidate.getSpan(true, calendarOffset).Start, candidate.getSpan(false, calendarOffset).Start)
+			start = min(start, candidate.start.position, candidate.start.getPosition(current))
 		}
 	}
 	return start
 }
 
 // listCuts returns the latest cuts.
-func (rule *onAirRule) listCuts(calendarOffset time.Duration) (cuts []rewindwire.Span) {
+func (rule *onAirRule) listCuts(current instant) (cuts []rewindwire.Span) {
 	for index := range rule.restrictions {
 		if cut := &rule.restrictions[index]; cut.command.Kind == control.CutRewind {
-			cuts = append(cuts, cut.getSpan(true, calendarOffset))
+			cuts = append(cuts, cut.getSpan(current))
 		}
 	}
 	return cuts[max(len(cuts)-rewindwire.MaxCutCount, 0):]
@@ -132,7 +111,7 @@ func (rule *onAirRule) isWithheld(file *segmentFile, candidate *frame) bool {
 	position := file.slot.GetStart() + candidate.offset
 	sourcePosition := position - time.Duration(candidate.header.SourceAge)*media.TimestampUnit
 	for index := range rule.restrictions {
-		span, command := rule.restrictions[index].getSpan(file.timeline == rule.timeline, file.calendarOffset), rule.restrictions[index].command
+		span, command := rule.restrictions[index].getSpan(instant{timeline: file.timeline, calendarOffset: file.calendarOffset}), rule.restrictions[index].command
 		switch {
 		case position < span.Start || sourcePosition > span.End:
 		case command.Kind == control.CutRewind:

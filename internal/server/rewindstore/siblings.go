@@ -13,7 +13,7 @@ import (
 
 // A message between siblings is its kind, three varints and bytes. The comment of each kind names them.
 const (
-	// announcementKind has the ID of the region clock, the origin and the first stored slot.
+	// announcementKind has the ID of the region clock, the origin, the first stored slot, and some dates of commands.
 	announcementKind = iota
 	// requestKind has a slot and an offset. It asks for windowBytes of the file from there.
 	requestKind
@@ -171,6 +171,7 @@ func (store *Store) HandleMessage(now clock.Instant, index uint8, message []byte
 		return fmt.Errorf("rewind message has kind %d and %d bytes, expected a kind up to %d and three varints", kind, len(message), missingKind)
 	case !store.files.isListed:
 	case kind == announcementKind:
+		store.rule.dates.addEncodedDates(reader.ReadRest())
 		store.handleAnnouncement(now, index, timeline{clockID: uint16(values[0]), origin: rewindwire.Slot(values[1])}, rewindwire.Slot(values[2]))
 	case kind == requestKind:
 		store.exchange.handleRequest(index, rewindwire.Slot(values[0]), values[1])

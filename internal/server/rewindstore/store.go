@@ -102,7 +102,8 @@ func New(env node.Environment, config Config) *Store {
 	for index := range store.siblingFirstSlots {
 		store.siblingFirstSlots[index] = noSlot
 	}
-	store.files.listFiles()
+	store.rule.dates.byID = map[control.EntryID]date{}
+	store.files.listFiles(store.rule.dates.addEncodedDates)
 	return store
 }
 
@@ -124,12 +125,9 @@ func (store *Store) hasTimeline() bool {
 	return store.region.ID != 0 && store.timeline.clockID == store.region.ID
 }
 
-func (store *Store) getPosition(now clock.Instant) time.Duration {
-	return store.timeline.origin.GetPosition(store.region.ToRegionTime(now))
-}
-
-func (store *Store) getCalendarOffset(now clock.Instant) time.Duration {
-	return getCalendarPosition(store.env.GetWallTime()) - store.getPosition(now)
+func (store *Store) getInstant(now clock.Instant) instant {
+	position := store.timeline.origin.GetPosition(store.region.ToRegionTime(now))
+	return instant{timeline: store.timeline, position: position, calendarOffset: getCalendarInstant(store.env.GetWallTime()).position - position}
 }
 
 // setOrigin starts a timeline with the next whole slot.
@@ -157,7 +155,7 @@ func (store *Store) updateTimeline(now clock.Instant, region clock.Region) {
 		return
 	}
 	regionTime := time.Duration(region.ToRegionTime(now))
-	origin := rewindwire.GetSlot(getCalendarPosition(store.env.GetWallTime()) - regionTime)
+	origin := rewindwire.GetSlot(getCalendarInstant(store.env.GetWallTime()).position - regionTime)
 	if slots := store.files.slots; len(slots) > 0 {
 		origin = max(origin, slots[len(slots)-1]-rewindwire.GetSlot(regionTime))
 	}
@@ -183,15 +181,17 @@ func (store *Store) HandleTick(now clock.Instant, conditions Conditions) {
 	isAnnouncing := now >= store.nextAnnouncement
 	if isAnnouncing {
 		store.nextAnnouncement = now.Add(announcementInterval)
-		message := encodeMessage(announcementKind, [3]int64{int64(store.timeline.clockID), int64(store.timeline.origin), int64(store.files.findNextSlot(oldestSlot))}, nil)
+		message := encodeMessage(announcementKind, [3]int64{int64(store.timeline.clockID), int64(store.timeline.origin), int64(store.files.findNextSlot(oldestSlot))},
+			store.rule.dates.takeAnnouncedDates())
 		for _, index := range store.config.Host.ListSiblings(now) {
 			store.config.Host.SendToSibling(index, message)
 		}
 	}
 	firstChangedSlot := noSlot
-	if isAnnouncing || conditions.Snapshot != store.rule.snapshot || store.timeline != store.rule.timeline {
+	if isAnnouncing || conditions.Snapshot != store.rule.snapshot || store.isTimelineNew() || store.rule.dates.isChanged {
 		firstChangedSlot = store.applyControl(now, conditions.Snapshot)
 	}
+	store.saveDates()
 	state, expiry := store.state, clock.Instant(0)
 	state.FirstSlot = max(min(store.files.findNextSlot(oldestSlot), slices.Min(store.siblingFirstSlots[:]), endSlot), oldestSlot)
 	if !store.isLive || conditions.Snapshot.IsRewindOff {
@@ -211,20 +211,34 @@ func (store *Store) sealSlots(now, completeSince clock.Instant) {
 		start := clock.Instant(store.nextRegionSlot.GetStart())
 		file := segmentFile{slot: store.timeline.origin + store.nextRegionSlot, timeline: store.timeline, frames: store.assembler.takeFrames(start)}
 		if store.isLive && len(file.frames) > 0 && store.region.ToLocalTime(start) >= completeSince {
-			file.calendarOffset = store.getCalendarOffset(now)
+			file.calendarOffset = store.getInstant(now).calendarOffset
 			store.files.writeFile(file.slot, file.encodeFile())
 		}
 	}
 }
 
+func (store *Store) isTimelineNew() bool {
+	return store.timeline != timeline{clockID: store.state.ClockID, origin: store.state.Origin}
+}
+
+func (store *Store) saveDates() {
+	if dates := &store.rule.dates; !store.isLive {
+		dates.isChanged = false
+		store.files.removeDates()
+	} else if dates.isChanged || !store.files.hasDates && len(dates.byID) > 0 {
+		dates.isChanged = false
+		store.files.writeDates(dates.encodeDates(0, len(dates.byID)))
+	}
+}
+
 // applyControl returns the first slot whose segment may have changed, or noSlot.
 func (store *Store) applyControl(now clock.Instant, snapshot *control.Snapshot) (firstChangedSlot rewindwire.Slot) {
-	firstChangedSlot = noSlot
-	if store.rule.snapshot = snapshot; store.rule.timeline != store.timeline {
-		store.rule.timeline, store.rule.issueTimes, firstChangedSlot = store.timeline, map[control.EntryID]issueTime{}, 0
+	firstChangedSlot, store.rule.snapshot = noSlot, snapshot
+	if store.isTimelineNew() {
+		firstChangedSlot = 0
 	}
-	calendarOffset := store.getCalendarOffset(now)
-	if start := store.rule.updateRestrictions(now, store.getPosition(now), calendarOffset, store.config.Host); start != openEnd {
+	current := store.getInstant(now)
+	if start := store.rule.updateRestrictions(now, current, store.config.Host); start != openEnd {
 		// The files of an earlier timeline have another calendar offset, by up to a slot.
 		firstChangedSlot = min(firstChangedSlot, rewindwire.GetSlot(start)-1)
 	}
@@ -232,7 +246,7 @@ func (store *Store) applyControl(now clock.Instant, snapshot *control.Snapshot) 
 		store.state.Revision = store.env.Random.Uint32()
 	}
 	store.state.ClockID, store.state.Origin = store.timeline.clockID, store.timeline.origin
-	store.state.CalendarOffset, store.state.Cuts = calendarOffset, store.rule.listCuts(calendarOffset)
+	store.state.CalendarOffset, store.state.Cuts = current.calendarOffset, store.rule.listCuts(current)
 	return firstChangedSlot
 }
 

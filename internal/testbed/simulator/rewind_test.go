@@ -291,6 +291,36 @@ func TestRewindHasOnlyWhatTheLogAllowsNow(t *testing.T) {
 	}
 }
 
+// West's calendar is a minute ahead. The clock that dated its commands is gone after its restart.
+func TestRestrictionsKeepTheirPositionsThroughRestarts(t *testing.T) {
+	for name, kills := range map[string]string{
+		"in turn":          formatKills("at: 0s, for: 1s", "at: 3s, for: 1s", "at: 6s, for: 1s"),
+		"with empty disks": formatKills("at: 0s, for: 1s, disk: empty", "at: 3s, for: 1s", "at: 6s, for: 20s"),
+		"together":         formatKills("at: 0s, for: 1s", "at: 0s, for: 1s", "at: 0s, for: 1s"),
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			options := newRewindOptions(t, rewindHomes, 2, 22*time.Second, "events: ["+kills+"]")
+			issuer := options.Plan.GetServerHost(1, 0)
+			options.HasCommands = true
+			scheduleFault(&options, 17*time.Second, func(simulation *simulator.Simulation) {
+				simulation.GetNode(issuer).StepWallClock(time.Minute)
+				simulation.GetProducer().GiveCommand(issuer, simulator.Request{Kind: control.CutRewind, Cut: checker.Period{Start: 10 * time.Second, End: 14 * time.Second}})
+			})
+			scheduleFault(&options, 18*time.Second, func(simulation *simulator.Simulation) {
+				simulation.GetNode(issuer).Kill()
+				simulation.GetNode(issuer).Start()
+			})
+			addRewinds(&options, 33*time.Second, 0, 2, 24*time.Second, 1)
+			statuses := observeRewinds(&options, 42*time.Second)
+			checkNoViolations(t, runSimulation(t, options).Result)
+			if status := statuses[0]; len(status.Cuts) != 1 || status.PositionMs < status.Cuts[0].EndMs {
+				t.Errorf("the attendee has %+v, expected a position after the cut", status)
+			}
+		})
+	}
+}
+
 func TestProducerStopsRewinds(t *testing.T) {
 	for _, kind := range []control.ActionKind{control.DisableRewind, control.EndMeeting} {
 		for _, isCutOff := range []bool{false, true} {

@@ -79,6 +79,12 @@ func (list captionList) listWindow(startTimeMs int64) []PastCaption {
 
 // getCaptionList returns an empty list for a language without captions.
 func (service *Service) getCaptionList(language string) (list captionList, err error) {
+	if language == "" {
+		return list, nil // Names need no text log, which a meeting without text does not have.
+	}
+	if !service.config.Store.GetCurrentLog().IsCaughtUp() {
+		return list, httpapi.ErrUnavailable
+	}
 	err = service.useBoard(func(state *board.Board) error {
 		if service.captionControl == nil {
 			return httpapi.ErrUnavailable
@@ -106,8 +112,6 @@ func (service *Service) readRewindText(current call) (any, error) {
 		return nil, httpapi.NewProblem(http.StatusBadRequest, "speaker_ids has %d elements, expected at most %d", len(body.SpeakerIDs), maxRewindSpeakerCount)
 	case !service.config.IsRewindEnabled || snapshot.IsRewindOff || snapshot.Phase != control.Live:
 		return nil, httpapi.NewProblem(http.StatusConflict, "rewind is off, or the meeting is not live")
-	case !service.config.Store.GetCurrentLog().IsCaughtUp():
-		return nil, httpapi.ErrUnavailable
 	}
 	if err := service.limits.admitRequest(native.ReadClock(), rewindLimit, current.claims.Subject); err != nil {
 		return nil, err

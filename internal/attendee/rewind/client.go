@@ -196,10 +196,15 @@ func (client *Client) jumpBy(offset time.Duration) {
 	}
 }
 
-// SetPaused stops or continues playback. A pause of live media starts a rewind.
+// SetPaused stops or continues playback. A pause of live media starts a rewind. Before the join, it applies with a pending seek.
 func (client *Client) SetPaused(isPaused bool) {
 	if client.isAvailable && client.clockID != 0 {
 		client.playback.setPaused(isPaused)
+	} else if seek := client.pendingSeek; seek != nil {
+		client.pendingSeek = func() bool {
+			client.playback.setPaused(isPaused)
+			return seek()
+		}
 	}
 }
 

@@ -271,8 +271,9 @@ func TestRewindKeepsItsPositionThroughARestartOfTheCoreAndAPauseOfAllServers(t *
 			testutil.CheckNoError(t, process.SendSignal(signal))
 		}
 	}
-	// This outlasts the 8 s for which the page plays without a server.
-	meeting.handOver(20 * time.Second)
+	viewer.waitForPicture("#stage", earlierPicture)
+	time.Sleep(20 * time.Second) // This outlasts the 8 s for which the page plays without a server.
+	meeting.handOver(0)
 	viewer.pressSeekKey(kb.Home)
 	viewer.waitForTrue("probe.status.rewind.server_bytes > 0")
 	viewer.run(chromedp.KeyEvent("k"))

@@ -151,3 +151,20 @@ func TestLanguagesThatOverflowAManifestWaitForOneMore(t *testing.T) {
 		t.Errorf("%d streams took %d manifests, expected %d in at most %d", len(nextCounters), manifestCount, languageCount+1, frameCount*12/10)
 	}
 }
+
+func TestAudioOfAManifestIsAuthenticWithItsOwnSignature(t *testing.T) {
+	whole := sealInterpretedBatches(30, 1, 2)[0].Manifest
+	whole.Runs = append(whole.Runs, manifest.Run{Stream: videoStream, Channels: media.MainChannel, CaptureTime: startTime, Data: make([]byte, suite.DigestBytes)})
+	unsigned := manifest.AppendUnsignedAudio(nil, &whole)
+	encoded := whole.Interpretation.AppendSelection(nil, append(unsigned, ed25519.Sign(signingKey, unsigned)...), media.Language(2).GetSet())
+	var parsed manifest.Manifest
+	if err := manifest.Parse(encoded, &parsed); err != nil || parsed.IsExcerpt || !isAuthentic(&parsed, encoded) {
+		t.Fatalf("the manifest is %+v with error %v, expected an authentic one", parsed, err)
+	}
+	if len(parsed.Runs) != 1 || parsed.Runs[0].Stream != audioStream || string(parsed.Text) != "caption" {
+		t.Errorf("the runs are %+v and the text is %q, expected the audio and the caption", parsed.Runs, parsed.Text)
+	}
+	if languages := listHeldLanguages(t, &parsed); !slices.Equal(languages, []media.Language{2}) {
+		t.Errorf("the languages are %v, expected [2]", languages)
+	}
+}

@@ -101,13 +101,22 @@ func (manifest *Manifest) GetNextInterval() time.Duration {
 
 // AppendExcerpt appends the encoding of an excerpt of manifest, with its audio and its video on channels.
 func AppendExcerpt(buffer []byte, manifest *Manifest, channels media.ChannelSet) []byte {
-	buffer = appendHeader(buffer, manifest, excerptFlag)
+	return appendTrailer(appendSelectedRuns(appendHeader(buffer, manifest, excerptFlag), manifest, channels), manifest, true)
+}
+
+// AppendUnsignedAudio appends the encoding of manifest without its video. With a signature of those bytes appended, it is a manifest
+// that attendees pass on like the whole one.
+func AppendUnsignedAudio(buffer []byte, manifest *Manifest) []byte {
+	return appendTrailer(appendSelectedRuns(appendHeader(buffer, manifest, 0), manifest, 0), manifest, false)
+}
+
+func appendSelectedRuns(buffer []byte, manifest *Manifest, channels media.ChannelSet) []byte {
 	for index := range manifest.Runs {
 		if run := &manifest.Runs[index]; run.Stream.Kind == media.Audio || run.Channels&channels != 0 {
 			buffer = appendRun(buffer, run, manifest.End)
 		}
 	}
-	return appendTrailer(buffer, manifest, true)
+	return buffer
 }
 
 // appendUnsigned appends the part of the encoding that the signature covers.

@@ -32,6 +32,11 @@ const (
 	// If a backlog of joins has earned no credit after cohortTimeout, and the floor pays for its audio within audioJoinDuration,
 	// newcomers get only audio.
 	cohortTimeout, audioJoinDuration = 4 * time.Second, 3 * time.Second
+	// The first credit takes about 5 s. Up to maxDeferringAudience attendees, the floor pays for the audio links of all sooner, so credit
+	// is deferred from a backlog of minDeferringBacklog until its end. A smaller one leaves room for both.
+	maxDeferringAudience, minDeferringBacklog = 800, 32
+	// Meanwhile audio may take maxDeferringShare of the floor, or maxShareBesideEarners if one copy of the video can start the credit.
+	maxDeferringShare, maxShareBesideEarners = 0.3, 0.6
 )
 
 // Conditions is what a cell has measured in one tick. Rates are in bytes per second.
@@ -56,6 +61,17 @@ type Conditions struct {
 	PossibleDelivery, BreakEvenRate float64
 	// JoinBytes is the cost of the joins that wait for the budget, and AudioJoinBytes their cost without video.
 	JoinBytes, AudioJoinBytes float64
+	// BacklogCount is the connections and members that wait if they are many, and the attendees that are expected back after an outage.
+	// AudienceCount is the attendees of the region, with all those.
+	BacklogCount, AudienceCount int
+	// RedialCount of the connections that wait may be those of members, which have audio.
+	RedialCount int
+	// HasSeveralGroups is true if several cells divide the floor for their seeds.
+	HasSeveralGroups bool
+	// EstimateEarnerDelivery returns the most that one copy of the video can deliver to that audience.
+	EstimateEarnerDelivery func() float64
+	// WasDeferringCredit is the last Capacity.IsDeferringCredit. HadCredit is true if credit has just paid for the plan, whose links remain.
+	WasDeferringCredit, HadCredit bool
 	// BacklogAge is the time for which many joins have waited while media was published.
 	BacklogAge time.Duration
 	// IsAwaitingCredit is true while the cell has only the floor for a plan that earns far more. IsHoldingPlan is also true
@@ -98,13 +114,19 @@ type Capacity struct {
 	// CanPause is true while pausing a copy lets credit arrive sooner, or pays for audio. Otherwise Send bounds the plan too.
 	CanPause bool
 	// CanEarn is true if the video that the members could play earns more than the floor, and NeedsCredit if it does not amply yet.
-	CanEarn, NeedsCredit bool
+	// HasCredit is true if the present delivery does.
+	CanEarn, NeedsCredit, HasCredit bool
 	// IsResuming is that of Conditions.
 	IsResuming bool
 	// IsFull is true while the bursts of the present copies exhaust the budget, whatever their mean rate leaves.
 	IsFull bool
 	// IsAdmittingAudioOnly is true while newcomers get no video.
 	IsAdmittingAudioOnly bool
+	// IsAudienceSmall is true if the floor pays for the connections and audio links of the whole region sooner than credit would.
+	IsAudienceSmall bool
+	// IsDeferringCredit is true while a small audience gets its audio before any video is sent to earn credit.
+	// NeedsFirstEarners is true if those of Conditions.EstimateEarnerDelivery are then to get it first.
+	IsDeferringCredit, NeedsFirstEarners bool
 }
 
 // EstimateCapacity returns the capacity under conditions.
@@ -113,20 +135,27 @@ func EstimateCapacity(conditions *Conditions) Capacity {
 	// The whole meeting has no floor, so under its limit every copy with enough players raises the budget.
 	isLimited := conditions.MeetingRate < conditions.Allowance && !conditions.IsHoldingPlan && !conditions.IsIdle
 	capacity := Capacity{
-		CanEarn:    hasCredit || isLimited || conditions.PossibleDelivery > earningMargin*conditions.BreakEvenRate,
-		IsResuming: conditions.IsResuming,
-		IsFull:     conditions.IsDeferringChunks,
-		CanPause:   conditions.IsHoldingPlan || conditions.IsIdle || conditions.IsRefusingAudio,
+		CanEarn:         hasCredit || isLimited || conditions.PossibleDelivery > earningMargin*conditions.BreakEvenRate,
+		HasCredit:       hasCredit,
+		IsAudienceSmall: conditions.AudienceCount <= maxDeferringAudience && !conditions.HasSeveralGroups,
+		IsResuming:      conditions.IsResuming,
+		IsFull:          conditions.IsDeferringChunks,
+		CanPause:        conditions.IsHoldingPlan || conditions.IsIdle || conditions.IsRefusingAudio,
 	}
 	capacity.NeedsCredit = capacity.CanEarn && conditions.Allowance < ampleCreditRatio*conditions.FloorRate
+	neededAudioRate := conditions.AudioRate + conditions.WaitingAudioRate
+	audioNeedsCredit := isLimited || planShare*neededAudioRate > conditions.divideAllowance(conditions.FloorRate, 1).AudioRate
+	if !hasCredit && !audioNeedsCredit && capacity.IsAudienceSmall {
+		capacity.IsDeferringCredit, capacity.NeedsFirstEarners = conditions.selectDeferral(neededAudioRate)
+	}
 	switch {
-	case !capacity.CanEarn:
-	case isLimited, planShare*(conditions.AudioRate+conditions.WaitingAudioRate) > conditions.divideAllowance(conditions.FloorRate, 1).AudioRate:
+	case !capacity.CanEarn, capacity.IsDeferringCredit:
+	case audioNeedsCredit:
 		capacity.Order = CreditFirst
 	case hasCredit || conditions.IsHoldingPlan:
 		capacity.Order = PlanFirst
 	}
-	capacity.IsAdmittingAudioOnly = !hasCredit && !conditions.IsHoldingPlan && capacity.Order != CreditFirst && conditions.BacklogAge > cohortTimeout &&
+	capacity.IsAdmittingAudioOnly = capacity.IsDeferringCredit || !hasCredit && !conditions.IsHoldingPlan && capacity.Order != CreditFirst && conditions.BacklogAge > cohortTimeout &&
 		(!capacity.CanEarn || conditions.AudioJoinBytes < audioJoinDuration.Seconds()*(conditions.FloorRate-conditions.AudioRate))
 	capacity.Send = conditions.estimateSendBudget(&capacity, 0)
 	burstRate := min(conditions.AudioRate, conditions.FloorRate) + min(conditions.EarningRate, conditions.FloorRate)
@@ -142,6 +171,17 @@ func EstimateCapacity(conditions *Conditions) Capacity {
 		capacity.Plan.StartRate, capacity.Admission.StartRate = startShare*conditions.FloorRate, admissionShare*startShare*conditions.FloorRate
 	}
 	return capacity
+}
+
+// selectDeferral returns Capacity.IsDeferringCredit and NeedsFirstEarners of a small audience without credit. What its audio leaves of the
+// floor must be able to start the credit afterwards.
+func (conditions *Conditions) selectDeferral(audioRate float64) (isDeferring, needsEarners bool) {
+	if conditions.IsIdle || conditions.HadCredit || conditions.BacklogCount == 0 || conditions.BacklogCount-conditions.RedialCount < minDeferringBacklog && !conditions.WasDeferringCredit {
+		return false, false
+	}
+	hasEarners, audioShare := conditions.EstimateEarnerDelivery() > earningMargin*creditRatio*conditions.BreakEvenRate, audioRate/egress.GetCapRate(0, 0, 0)
+	isDeferring = audioShare < maxDeferringShare || hasEarners && audioShare < maxShareBesideEarners
+	return isDeferring, isDeferring && hasEarners
 }
 
 // divideAllowance returns what the unplanned traffic leaves of allowance, of which video may take videoShare.

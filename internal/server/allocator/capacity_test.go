@@ -84,3 +84,36 @@ func TestCellWithoutCreditHasRoomForTheCopiesThatEarnIt(t *testing.T) {
 		t.Errorf("the room for an earning copy is %.0f bytes/s, expected at least %.0f", room, conditions.FullRate)
 	}
 }
+
+func TestCreditIsDeferredOnlyForASmallAudienceThatCanStartItLater(t *testing.T) {
+	for name, test := range map[string]struct {
+		edit                      func(conditions *allocator.Conditions)
+		isDeferring, needsEarners bool
+	}{
+		"a burst of 500":             {func(*allocator.Conditions) {}, true, true},
+		"a burst of 5,000":           {func(conditions *allocator.Conditions) { conditions.AudienceCount = 5000 }, false, false},
+		"several groups":             {func(conditions *allocator.Conditions) { conditions.HasSeveralGroups = true }, false, false},
+		"members dial again":         {func(conditions *allocator.Conditions) { conditions.RedialCount = 390 }, false, false},
+		"a failover with credit":     {func(conditions *allocator.Conditions) { conditions.HadCredit = true }, false, false},
+		"credit arrives":             {func(conditions *allocator.Conditions) { conditions.Allowance *= 5 }, false, false},
+		"nothing is published":       {func(conditions *allocator.Conditions) { conditions.IsIdle = true }, false, false},
+		"audio is half of the floor": {func(conditions *allocator.Conditions) { conditions.AudioRate = floorRate / 2 }, true, true},
+		"audio is most of the floor": {func(conditions *allocator.Conditions) { conditions.AudioRate = 0.7 * floorRate }, false, false},
+		"the last few wait": {func(conditions *allocator.Conditions) {
+			conditions.BacklogCount, conditions.WasDeferringCredit = 5, true
+		}, true, true},
+		"only a few wait": {func(conditions *allocator.Conditions) { conditions.BacklogCount = 5 }, false, false},
+		"only small offices could earn beside that audio": {func(conditions *allocator.Conditions) {
+			conditions.AudioRate, conditions.EstimateEarnerDelivery = floorRate/2, func() float64 { return 2.5e6 }
+		}, false, false},
+	} {
+		conditions := newConditions()
+		conditions.IsHoldingPlan, conditions.BacklogCount, conditions.AudienceCount, conditions.EstimateEarnerDelivery = true, 400, 500, func() float64 { return 75e6 }
+		test.edit(&conditions)
+		capacity := allocator.EstimateCapacity(&conditions)
+		if capacity.IsDeferringCredit != test.isDeferring || capacity.NeedsFirstEarners != test.needsEarners || (capacity.Order == allocator.AudioFirst) != test.isDeferring {
+			t.Errorf("%s: IsDeferringCredit is %t, NeedsFirstEarners %t and the order %d, expected %t, %t and AudioFirst only with a deferral",
+				name, capacity.IsDeferringCredit, capacity.NeedsFirstEarners, capacity.Order, test.isDeferring, test.needsEarners)
+		}
+	}
+}

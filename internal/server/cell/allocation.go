@@ -17,6 +17,8 @@ const (
 	rateGain = 0.05
 	// With credit, key frames are requested while they would add undecodableShare to the delivery.
 	undecodableShare = 0.05
+	// returningShare of an audience is expected back soon after an outage.
+	returningShare = 0.7
 	// audioJoinBytes is the egress of a page from its handshake until it has audio.
 	audioJoinBytes = 6_000
 )
@@ -43,8 +45,9 @@ func (meter *rateMeter) addTotal(total uint64) {
 // allocationLoop measures a cell's allocator.Conditions, runs the allocator, and gives the tracker its result.
 type allocationLoop struct {
 	*cellState
-	planner *loadPlanner
-	viewers *viewerSet
+	planner  *loadPlanner
+	viewers  *viewerSet
+	assigner *assigner
 	// conditions and result are those of the last run.
 	conditions allocator.Conditions
 	result     allocator.Allocation
@@ -92,10 +95,29 @@ func (loop *allocationLoop) measureConditions() allocator.Conditions {
 		IsDeferringChunks: loop.now.Sub(planner.gate.lastDeferral) < allocator.ReportDelay,
 		IsIdle:            planner.lastIdle == loop.now, IsRefusingAudio: budget.IsVideoBlocked(loop.now), IsResuming: loop.now.Sub(loop.freezeEnd) < allocator.ReportDelay,
 	}
+	loop.describeAudience(&conditions)
 	if !conditions.IsIdle && !loop.tracker.IsRecovering() {
 		conditions.BacklogAge = loop.tracker.GetBacklogAge()
 	}
 	return conditions
+}
+
+// describeAudience sets the fields of conditions that count attendees.
+func (loop *allocationLoop) describeAudience(conditions *allocator.Conditions) {
+	memberCount, queuedCount := loop.tracker.GetMemberCount(), loop.budget.GetQueuedCount()
+	knownCount := max(loop.budget.GetRegionAttendeeCount(), memberCount+queuedCount)
+	formerCount := loop.planner.streams.countPagesOfSpread(loop.tracker.GetFormerRedialSpread())
+	conditions.AudienceCount, conditions.EstimateEarnerDelivery = max(knownCount, formerCount), loop.estimateEarnerDelivery
+	conditions.BacklogCount = loop.tracker.GetBacklogCount() + max(int(returningShare*float64(formerCount))-knownCount, 0)
+	conditions.RedialCount, conditions.WasDeferringCredit = min(queuedCount, memberCount), loop.result.Capacity.IsDeferringCredit
+	conditions.HadCredit = loop.planner.lastCreditTime != 0 && loop.now.Sub(loop.planner.lastCreditTime) < creditDelay
+	conditions.HasSeveralGroups = loop.assigner.table != nil && len(loop.assigner.table.Groups) > 1
+}
+
+// estimateEarnerDelivery assumes that those who have yet to join are like the members.
+func (loop *allocationLoop) estimateEarnerDelivery() float64 {
+	memberCount := loop.tracker.GetMemberCount()
+	return loop.tracker.SelectFirstEarners() * float64(memberCount+loop.budget.GetQueuedCount()) / float64(max(memberCount, 1))
 }
 
 // allocateCopies runs in each tick, and at once after an interruption.
@@ -174,7 +196,10 @@ func (loop *allocationLoop) isShort() bool {
 // describeUsage sets the fields of usage that follow from the allocation.
 func (loop *allocationLoop) describeUsage(usage *egress.CellUsage) {
 	planner, result := loop.planner, &loop.result
-	usage.AudioRate, usage.IsAdmittingAudioOnly = result.AudioRate, result.Capacity.IsAdmittingAudioOnly
+	usage.AudioRate, usage.IsAdmittingAudioOnly = result.AudioRate, result.Capacity.IsAdmittingAudioOnly && !result.Capacity.IsDeferringCredit
+	if result.Capacity.IsAudienceSmall && result.Capacity.Order != allocator.CreditFirst {
+		usage.ReservedAudioRate = result.AudioRate
+	}
 	usage.IsInterrupted = planner.funding.isHoldingPlan() && planner.wasInterrupted() && !loop.tracker.IsRecovering()
 	if usage.IsInterrupted && planner.funding.isAwaitingCredit() {
 		usage.EssentialRate = planner.streams.getEssentialRate(true)

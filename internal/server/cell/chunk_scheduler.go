@@ -9,6 +9,7 @@ import (
 	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/protocol/media/stripe"
 	"example.com/meshrelay/internal/protocol/store"
+	"example.com/meshrelay/internal/protocol/wire"
 	"example.com/meshrelay/internal/server/allocator"
 	"example.com/meshrelay/internal/server/egress"
 )
@@ -70,6 +71,15 @@ func (scheduler chunkScheduler) canSendChunk(attendee *client, index, byteCount 
 		reserveBytes += precedingDuration.Seconds() * min(attendee.member.GetPrecedingRate(index), scheduler.budget.GetFloorRate()/2)
 	}
 	return scheduler.budget.CanSpend(scheduler.now, priority, byteCount+int(reserveBytes))
+}
+
+// getAudioReserveBytes returns what a manifest for attendee leaves in the budget. The allocator pauses audio only after a refusal,
+// and in a burst of joins that refusal must hit a newcomer.
+func (scheduler chunkScheduler) getAudioReserveBytes(attendee *client, cause wire.Cause) int {
+	if cause != wire.ServerFedCause || !scheduler.tracker.HasBacklog() || scheduler.tracker.PrecedesBacklog(attendee.member) {
+		return 0
+	}
+	return int(allocator.BurstDuration.Seconds() * attendee.member.GetPrecedingRate(stripe.Base))
 }
 
 // findSeed returns the client through which the plan supplies this one with the stripe at index, or this one if there is none.

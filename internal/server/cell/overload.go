@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"example.com/meshrelay/internal/protocol/media/stripe"
+	"example.com/meshrelay/internal/server/allocator"
 	"example.com/meshrelay/internal/server/egress"
 )
 
@@ -49,12 +50,25 @@ func (planner *loadPlanner) isInJoinBurst() bool {
 		planner.config.Settings.Egress.Cap*planner.deliveredRate < planner.budget.GetSpendingRate()
 }
 
+// getAudioJoinBytes returns what the waiting members of a small audience may take ahead of video, while the plan has room for their audio.
+func (planner *loadPlanner) getAudioJoinBytes() float64 {
+	result := &planner.allocation.result
+	hasVideo := planner.tracker.GetServerLoad() > result.AudioRate+planner.getLevelCost(stripe.PictureLevel)
+	if !result.Capacity.IsAudienceSmall || !hasVideo || result.GetRoom(allocator.GetRank(stripe.AudioLevel, 1, false), false) < planner.getLevelCost(stripe.AudioLevel) {
+		return 0
+	}
+	return min(planner.budget.GetSpareBytes(planner.now, egress.PlannedPriority), float64(planner.tracker.GetWaitingCount()*audioJoinBytes))
+}
+
 // superviseLoad lets the tracker admit members only while the budget pays for those that it has.
 func (planner *loadPlanner) superviseLoad() {
 	state := &planner.overload
 	joinBytes := min(planner.budget.GetSpareBytes(planner.now, egress.AdmissionPriority), planner.budget.GetRate()*joinBurstSeconds, planner.budget.GetProcessorJoinBytes())
 	if planner.isBeforeGoLive() {
 		joinBytes -= float64(planner.budget.GetQueuedCount() * planner.getHandshakeBytes()) // Sessions precede links; see egress.Pool.ReserveHandshake.
+	}
+	if audioBytes := planner.getAudioJoinBytes(); audioBytes > 0 {
+		joinBytes = max(joinBytes, audioBytes)
 	}
 	if planner.gate.isShort() || planner.budget.IsAwaitingReturns() {
 		joinBytes = 0

@@ -84,6 +84,9 @@ func (held *reserves) getSpareBytes(room *headroom, priority Priority) float64 {
 	if priority > EssentialPriority {
 		spareBytes = min(spareBytes, room.capBytes-room.essentialBytes)
 	}
+	if priority == SeedPriority || priority > AudioRescuePriority {
+		spareBytes = min(spareBytes, room.capBytes-room.audioBytes)
+	}
 	spareBytes -= reserveShares[priority] * depthBytes
 	if priority > PlannedPriority && held.planBytes > 0 {
 		spareBytes = min(spareBytes, room.capBytes-min(held.planBytes, maxPlanReserveShare*room.newestBytes)-reserveShares[priority]*min(depthBytes, held.planBytes))

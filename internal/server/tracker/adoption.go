@@ -43,6 +43,9 @@ type adoptions struct {
 	// returnTimes holds the joins of the last ReturnTimeout that had wire.Join.IsReturning.
 	returnTimes map[wire.PeerID]clock.Instant
 	lastReturn  clock.Instant
+	// spreadSum is the sum of wire.Join.RedialSpread of the spreadCount joins of the present recovery.
+	spreadSum   time.Duration
+	spreadCount int
 }
 
 func newAdoptions(topology *topology, capacity *uploadCapacity) *adoptions {
@@ -59,10 +62,23 @@ func (adoptions *adoptions) isRecovering() bool {
 // IsRecovering reports whether many members have just returned from the loss of all servers, and others are expected.
 func (tracker *Tracker) IsRecovering() bool { return tracker.adoptions.isRecovering() }
 
+// GetFormerRedialSpread returns the mean wire.Join.RedialSpread of those members, or 0 unless IsRecovering. It tells the size of
+// their audience, which GetAbsentCount can overestimate several times.
+func (tracker *Tracker) GetFormerRedialSpread() time.Duration {
+	if !tracker.IsRecovering() {
+		return 0
+	}
+	return tracker.adoptions.spreadSum / time.Duration(tracker.adoptions.spreadCount)
+}
+
 // adoptSuppliers keeps the links that member reports and those that earlier members reported to it. It
 // returns whether member has any supplier.
 func (adoptions *adoptions) adoptSuppliers(member *Member, join *wire.Join) (hasSupplier bool) {
 	if join.IsReturning {
+		if len(adoptions.returnTimes) == 0 {
+			adoptions.spreadSum, adoptions.spreadCount = 0, 0
+		}
+		adoptions.spreadSum, adoptions.spreadCount = adoptions.spreadSum+min(join.RedialSpread, ReturnTimeout), adoptions.spreadCount+1
 		adoptions.returnTimes[member.id], adoptions.lastReturn = adoptions.topology.now, adoptions.topology.now
 	}
 	for index := range member.nodes {

@@ -115,6 +115,8 @@ func (tracker *Tracker) ApplyAllocation(allocation *allocator.Allocation, list [
 		}
 	}
 	tracker.growth.isAdmittingAudioOnly, tracker.growth.needsCredit = allocation.Capacity.IsAdmittingAudioOnly, allocation.Capacity.NeedsCredit
+	tracker.growth.isDeferringCredit = allocation.Capacity.IsDeferringCredit
+	tracker.growth.earners.updateEnd(tracker.topology.now, &allocation.Capacity)
 	tracker.topology.updateExcerptSavings()
 	tracker.copies.allocation, tracker.copies.load = allocation, tracker.topology.getServerLoad()
 }
@@ -184,7 +186,7 @@ func (tracker *Tracker) EstimateWaitingAudioRate() (rate float64) {
 		case !member.HasSiteNeighbor():
 			rate += float64(cost - savings.levelRates[stripe.AudioLevel] - savings.coalescingRate + streamHeaderRate)
 		case member.siteIndex == 0 && member.site.entryCounts[stripe.Base] == 0:
-			rate += float64(cost)
+			rate += float64(cost - savings.audioManifestRate)
 		}
 	}
 	return rate

@@ -25,8 +25,8 @@ const (
 	// repairShare of the seeds' rate is left for the repairs in their subtrees.
 	repairShare = 0.12
 	// Video is admitted up to admissionShare of its rate, and evicted above planShare. Audio needs no room for key frames, and is
-	// admitted up to audioAdmissionShare.
-	admissionShare, planShare, audioAdmissionShare = 0.82, 0.92, 0.94
+	// admitted up to audioAdmissionShare. It is evicted above audioPlanShare, since each window leaves the rest to higher priorities.
+	admissionShare, planShare, audioAdmissionShare, audioPlanShare = 0.82, 0.92, 0.94, 0.965
 	// Joins are paid within joinDuration, from at most maxJoinShare of the allowance.
 	joinDuration, maxJoinShare = 2 * time.Second, 0.5
 	// If a backlog of joins has earned no credit after cohortTimeout, and the floor pays for its audio within audioJoinDuration,
@@ -161,6 +161,7 @@ func EstimateCapacity(conditions *Conditions) Capacity {
 	burstRate := min(conditions.AudioRate, conditions.FloorRate) + min(conditions.EarningRate, conditions.FloorRate)
 	capacity.Resume = conditions.estimateSendBudget(&capacity, BurstDuration.Seconds()*burstRate)
 	capacity.Plan, capacity.Admission = conditions.divideAllowance(conditions.PlanAllowance, planShare), conditions.estimateAdmissionBudget()
+	capacity.Plan.LeafAudioRate = min(capacity.Plan.LeafAudioRate, audioPlanShare*capacity.Plan.AudioRate)
 	if !capacity.CanEarn && conditions.AudioRate > egress.GetCapRate(0, 0, 0)/2 {
 		// Audio is most of the floor, so the margin of the little video beside it would not pay for a second speaker.
 		capacity.Plan.reduceVideo((1 - admissionShare) * conditions.AudioRate)

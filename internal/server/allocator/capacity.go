@@ -25,8 +25,8 @@ const (
 	// repairShare of the seeds' rate is left for the repairs in their subtrees.
 	repairShare = 0.12
 	// Video is admitted up to admissionShare of its rate, and evicted above planShare. Audio needs no room for key frames, and is
-	// admitted up to audioAdmissionShare. It is evicted above audioPlanShare, since each window leaves the rest to higher priorities.
-	admissionShare, planShare, audioAdmissionShare, audioPlanShare = 0.82, 0.92, 0.94, 0.965
+	// admitted up to audioAdmissionShare. It is evicted above audioPlanShare, since a window pays for one more slot than it earns and leaves a reserve.
+	admissionShare, planShare, audioAdmissionShare, audioPlanShare = 0.82, 0.92, 0.925, 0.945
 	// Joins are paid within joinDuration, from at most maxJoinShare of the allowance.
 	joinDuration, maxJoinShare = 2 * time.Second, 0.5
 	// If a backlog of joins has earned no credit after cohortTimeout, and the floor pays for its audio within audioJoinDuration,

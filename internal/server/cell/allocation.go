@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/media/stripe"
 	"example.com/meshrelay/internal/server/allocator"
@@ -54,6 +55,8 @@ type allocationLoop struct {
 	copies     []allocator.Copy
 	// controlMeter counts the packets without media, and rescueMeter the audio outside the plan.
 	controlMeter, rescueMeter rateMeter
+	// creditEnd is creditDelay after the last run with allocator.Capacity.HasCredit.
+	creditEnd clock.Instant
 	// needsKeyFrames is true if the copies that wait for a key frame would raise the credit that the plan is waiting for.
 	needsKeyFrames bool
 	// decodableShare is the part of the planned delivery that is sent and can be decoded.
@@ -105,12 +108,12 @@ func (loop *allocationLoop) measureConditions() allocator.Conditions {
 // describeAudience sets the fields of conditions that count attendees.
 func (loop *allocationLoop) describeAudience(conditions *allocator.Conditions) {
 	memberCount, queuedCount := loop.tracker.GetMemberCount(), loop.budget.GetQueuedCount()
-	knownCount := max(loop.budget.GetRegionAttendeeCount(), memberCount+queuedCount)
+	knownCount := max(loop.budget.GetRegionAttendeeCount(), memberCount) + queuedCount
 	formerCount := loop.planner.streams.countPagesOfSpread(loop.tracker.GetFormerRedialSpread())
 	conditions.AudienceCount, conditions.EstimateEarnerDelivery = max(knownCount, formerCount), loop.estimateEarnerDelivery
 	conditions.BacklogCount = loop.tracker.GetBacklogCount() + max(int(returningShare*float64(formerCount))-knownCount, 0)
 	conditions.RedialCount, conditions.WasDeferringCredit = min(queuedCount, memberCount), loop.result.Capacity.IsDeferringCredit
-	conditions.HadCredit = loop.planner.lastCreditTime != 0 && loop.now.Sub(loop.planner.lastCreditTime) < creditDelay
+	conditions.HadCredit = loop.now < loop.creditEnd
 	conditions.HasSeveralGroups = loop.assigner.table != nil && len(loop.assigner.table.Groups) > 1
 }
 
@@ -124,6 +127,9 @@ func (loop *allocationLoop) estimateEarnerDelivery() float64 {
 func (loop *allocationLoop) allocateCopies() {
 	loop.conditions = loop.measureConditions()
 	capacity := allocator.EstimateCapacity(&loop.conditions)
+	if capacity.HasCredit {
+		loop.creditEnd = loop.now.Add(creditDelay)
+	}
 	loop.copies = loop.tracker.AppendCopies(loop.now, loop.copies[:0], capacity.CanEarn)
 	for index := range loop.copies {
 		own := &loop.copies[index]
@@ -197,6 +203,7 @@ func (loop *allocationLoop) isShort() bool {
 func (loop *allocationLoop) describeUsage(usage *egress.CellUsage) {
 	planner, result := loop.planner, &loop.result
 	usage.AudioRate, usage.IsAdmittingAudioOnly = result.AudioRate, result.Capacity.IsAdmittingAudioOnly && !result.Capacity.IsDeferringCredit
+	usage.IsDeferringCredit = result.Capacity.IsDeferringCredit && usage.HasGroup
 	if result.Capacity.IsAudienceSmall && result.Capacity.Order != allocator.CreditFirst {
 		usage.ReservedAudioRate = result.AudioRate
 	}

@@ -106,7 +106,7 @@ func (pool *Pool) ReserveHandshake(now clock.Instant, ticket *HandshakeTicket, b
 		failoverBytes -= pool.backlogBytes // The newcomers would only wait again, for their admission.
 	}
 	if pool.isInterrupted {
-		failoverBytes = pool.reserves.getSpareBytes(&pool.room, SeedPriority) // Members of the failed server may have no audio without a session.
+		failoverBytes = pool.reserves.getSpareBytes(&pool.room, ControlPriority) // Members of the failed server may have no audio without a session.
 	}
 	roomBytes := max(min(failoverFloorShare*floorBytes, failoverBytes), (spareBytes-pool.backlogBytes)*spareShare)
 	if pool.isBeforeGoLive {

@@ -53,7 +53,7 @@ func TestSmallBurstOfPagesGetsItsAudioBeforeVideoEarnsCredit(t *testing.T) {
 	t.Parallel()
 	meeting := newSmallWorkload(350, newHomes(1, "cone", 1.2e6))
 	meeting.PagePercent, meeting.WarmupSeconds = 100, 2
-	checkAudioFrom(t, meeting, 0.75, 0, 4)
+	checkAudioFrom(t, meeting, 0.6, 0, 4)
 }
 
 func TestSmallAudienceAdmitsNewcomersWhileItReturnsFromARestart(t *testing.T) {

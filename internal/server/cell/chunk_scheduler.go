@@ -64,7 +64,7 @@ func (scheduler chunkScheduler) canSendChunk(attendee *client, index, byteCount 
 		priority = egress.JoinPriority
 	case capacity.Order == allocator.AudioFirst && !isForwardedPicture:
 		priority = egress.SubtreeRepairPriority
-	case capacity.Order != allocator.CreditFirst:
+	case capacity.Order != allocator.CreditFirst || capacity.HasCredit && !scheduler.allocation.conditions.HasSeveralGroups:
 		reserveBytes = scheduler.budget.GetAudioReserveBytes()
 	}
 	if weight >= allocator.EarningWeight && index != stripe.Fallback {

@@ -13,10 +13,10 @@ import (
 	"example.com/meshrelay/internal/testbed/workload"
 )
 
-// The workload ends soon after its first stall, which the checker reports at 12 s.
-func TestSmallMeetingOnWeakNetworksKeepsItsAudio(t *testing.T) {
-	t.Parallel()
-	source, err := scenario.Parse("workload.yaml", []byte(workload.Draw(31039).FormatScenario()))
+// countAudioStalls runs the first 15 s of the workload of seed, which may have no other violation.
+func countAudioStalls(t *testing.T, seed uint64) int {
+	t.Helper()
+	source, err := scenario.Parse("workload.yaml", []byte(workload.Draw(seed).FormatScenario()))
 	testutil.CheckNoError(t, err)
 	source.Duration = 15 * time.Second
 	outcome, err := simulator.Run(t.Context(), simulator.Options{Settings: settings.GetDefaults(), Plan: plan.New(source)})
@@ -25,7 +25,20 @@ func TestSmallMeetingOnWeakNetworksKeepsItsAudio(t *testing.T) {
 	if outcome.Result.CountViolations() != stallCount {
 		t.Errorf("the violations are %v, expected none", outcome.Result.Violations)
 	}
-	if bug := knownbug.ExpectFailure(t, "n-weak1", `^audio_stall is (\d+),`).WithMaximum(7); stallCount > 0 {
+	return int(stallCount)
+}
+
+func TestSmallMeetingOnWeakNetworksKeepsItsAudio(t *testing.T) {
+	t.Parallel()
+	if stallCount := countAudioStalls(t, 31039); stallCount > 0 {
+		t.Errorf("audio_stall is %d, expected 0", stallCount)
+	}
+}
+
+// Most of 920 pages have uplinks of 520 kbit/s. A third join, and three of four servers fail, during the first burst.
+func TestBurstOnWeakUplinksKeepsItsAudioThroughTheLossOfServers(t *testing.T) {
+	t.Parallel()
+	if bug, stallCount := knownbug.ExpectFailure(t, "n-weak1", `^audio_stall is (\d+),`).WithMaximum(7), countAudioStalls(t, 9640042); stallCount > 0 {
 		bug.Errorf("audio_stall is %d, expected 0", stallCount)
 	}
 }

@@ -121,7 +121,7 @@ func (pool *Pool) DistributeIncome(now clock.Instant, buffer []byte) []byte {
 		return other.isCurrent(now) && other.accepted.isStarting && other.accepted.usage.Weight > yieldingRatio*(own.Weight+idleWeight)
 	})
 	isStarting := !pool.isYielding && (own.SeedReserveBytes > 0 || len(pool.handshakes.tickets) > 0 && !own.IsAwaitingReturns)
-	buffer = binenc.AppendBool(binenc.AppendBool(buffer, isStarting), isStarting && !room.hasCredit && (own.SeedReserveBytes > 0 || own.IsDeferringCredit) && room.capBytes < room.newestBytes*(1-2*loanShare))
+	buffer = binenc.AppendBool(binenc.AppendBool(buffer, isStarting), isStarting && !room.hasCredit && own.canUseLoan() && room.capBytes < room.newestBytes*(1-2*loanShare))
 
 	buffer = binenc.AppendBool(buffer, pool.wasSilent)
 	region, currentCount := own, 1
@@ -172,6 +172,10 @@ func (pool *Pool) DistributeIncome(now clock.Instant, buffer []byte) []byte {
 	}
 	pool.addIncome(kept)
 	return buffer
+}
+
+func (usage *CellUsage) canUseLoan() bool {
+	return usage.SeedReserveBytes > 0 || usage.IsDeferringCredit
 }
 
 // lendFloor debits and returns one slot's loan to a sibling.

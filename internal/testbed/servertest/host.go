@@ -37,6 +37,8 @@ type Host struct {
 	IsInboundPacketLost func(byteCount int) bool
 	// InboundDelay is added to the delay of each packet to this host.
 	InboundDelay time.Duration
+	// HasInputBacklog is the result of node.Environment.HasInputBacklog.
+	HasInputBacklog bool
 	// SentBytes counts the packets with their IPv4 and UDP headers.
 	SentBytes int
 	// LastStreamSendTime is when the host last tried to send a packet on TCP.
@@ -66,6 +68,7 @@ func (host *Host) newEnvironment() node.Environment {
 	return node.Environment{
 		Network: host, Mailbox: host, Disk: host, Suite: host, Random: host.meeting.Random, RetainBytes: bytes.Clone, Logger: slog.New(slog.DiscardHandler),
 		Entropy: rand.NewChaCha8([32]byte([]byte(fmt.Sprintf("%32d", host.meeting.Random.Uint64())))), GetWallTime: func() time.Time { return wallTime.Add(host.meeting.WallClockOffset) },
+		HasInputBacklog: func() bool { return host.HasInputBacklog },
 	}
 }
 

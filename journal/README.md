@@ -18,6 +18,7 @@ Each file of `decisions/` gives one problem, the options that were tried with th
 - [The fault campaign](decisions/campaign.md)
 - [Who assigns attendees to cells](decisions/cell-assignment.md)
 - [A cell stays within its processor](decisions/cell-processor.md)
+- [A late cell does not stay late](decisions/late-cell.md)
 - [The checker](decisions/checker.md)
 - [Judging a change to the mesh](decisions/comparison-sets.md)
 - [Counting what was owed in the console](decisions/console-figures.md)

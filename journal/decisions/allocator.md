@@ -125,7 +125,7 @@ Most belong to sites, uplinks, viewers and the cap's accounting, which no alloca
 
 - The tracker still sets the levels and reads the budget for its lag targets. The allocator steers levels only through admission and eviction.
 - The scheduler assigns priorities and reserves. It has no queues or deadlines.
-- **A cell that is short of processor time stays so.** On machines, a failover or a move made its seeds late. Every page then asked for audio: 20,000 to 55,000 rescues and up to 95,000 refusals a second in one cell. Serving only relays meanwhile is untried.
+- **A cell that is short of processor time stays so.** On machines, a failover or a move made its seeds late. Every page then asked for audio: 20,000 to 55,000 rescues and up to 95,000 refusals a second in one cell. [That is fixed](late-cell.md).
 - After a pause of 2,400 pages' servers, control messages, leases and the backfill of single members spend the headroom within 0.5 s. The seeds' key frames then wait 2.5 s for the windows to move on.
 - A member that falls from main video to thumbnails has no picture until the next key frame. Campaign seeds with a return from the fallback region are near their bounds for that reason.
 - Among 150 who cannot share, 3 of 11 further seeds still have one second with 88% to 98% of the audio without any fault. The old policy has one such seed. Four have 1 or 2 s at 90% to 95% after a split.

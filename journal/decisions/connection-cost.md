@@ -39,10 +39,15 @@ Of 996 ms a second, in the quietest run (4,170 pages for each core):
 | 244 | 174 | 168 | 60 | 53 | 44 | 43 | 38 | 172 |
 
 **The target is not met.** 59% is the feed of pages without UDP, and a third of the kernel's part is loopback's receiving side. A region of 13,000, whose pages have two connections each, reached 3,800 for each core in steady state.
-Three servers with 1,333 pages each reached 1,560 to 2,520 in `server-stalls`, on busy hosts. The next steps, by estimated gain:
+Three servers with 1,333 pages each reached 1,560 to 2,520 in `server-stalls`, on busy hosts.
 
-- A write in every second batch, for pages that relay nothing: about a fifth. It was rejected earlier for 0.2% of their main video.
-- Visiting only active clients in the tick: 5%, and 8% with backup connections. It changes every simulation, unlike change 1.
+## Two later changes
+
+- **`accountStreams` skips quiet connections.** It was 11% of the profile. The change was not measured alone.
+- **One write for two batches,** for server-fed pages that relay nothing. With 700 simulated pages and seeds 11 and 12, writes fell by 25%, from 68,877 to 51,301 and from 73,072 to 54,933.
+  Main video behind proxies was 99.98% and 100%, against 99.99% and 100%. The median arrival is 12 ms later, and the 99th percentile is unchanged. The CPU gain is estimated at 7%, and was not measured alone.
+
+A region of 13,000 then reached 4,380 pages for each core on machines, with other changes in the same build. The target is still not met.
 
 ## Rejected
 

@@ -125,7 +125,7 @@ With the longer spread, more pages play video before their turn, and those all d
 ## Requests to a busy cell
 
 On machines whose servers share their processors with proxies, a cell that falls behind stays over 90% busy. Every page then asks, for up to 40 manifests a second. From reading, a scarce allowance only batches those
-requests for up to 300 ms, after which most are obsolete and still served. [This patch](../patches/throttled-requests.patch), not applied, makes no request while its packet would wait.
+requests for up to 300 ms, after which most are obsolete and still served. A patch made no request while its packet would wait. [The cause was found later](late-cell.md).
 
 The simulator does not show that state. In `pause-during-move` on seed 8501, the patch took audio from 91.0% to 91.2%, `rescue_priority` from 17,575 to 12,483, and main video from 78% to **74%**.
 One run on machines, invalid by lag, gave no verdict: 394,000 audio rescues in 15 s against 376,000 and 401,000 without it. So batching is not their cause.

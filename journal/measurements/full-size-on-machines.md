@@ -11,7 +11,58 @@ One machine carries about 3,000 pages, so it cannot answer these.
 4. How large a `town-hall` can be run?
 
 The machines are those of [the earlier runs](pages-per-vcpu.md), with 8 vCPUs each. Their network is a user-space tunnel on the same vCPUs, and their speed differs by up to a factor of 2.
-They were much quieter than in [the climb](climb-on-machines.md): 85% had under 4% steal time in a probe. Lags are `observed`, `server`, `transfer` and `real_time` at p99, in ms. Servers have TLS and log at the debug level.
+They were much quieter than in [the climb](climb-on-machines.md): 55% to 85% had under 4% steal time in a probe. Lags are `observed`, `server`, `transfer` and `real_time` at p99, in ms. Servers have TLS and log at the debug level.
+
+## 40,000 pages
+
+`all-browsers-fault` with 18 machines for servers. These are all its runs, and their reports are `results/sockets/all-browsers-fault-40000-seed-*.json`, without the regions' timelines.
+Neither has a violation, and every copy of every chunk of the recording was read and compared. One start of the first came too late and was stopped within seconds, and once the machines were refused.
+
+| Seed | Relay | Pages a vCPU | Lags | Valid | Audio, % | Main, % | Egress, % | Saved in 2 s, % | Pages a core | North America: audio, main, egress |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Target | | | | | 99.9 | 99 | 8 | | 6,000 | |
+| 9411 | 8236c709 | 56 | 2, 8, 4, 10 | **Yes** | 99.57 | 95.8 | 7.54 | 99.98 | 3,320 | 98.79, 88.0, 8.1 |
+| 9451 | aa63b027 | 61 | 2, 5, 1, 6 | **Yes** | **99.954** | **99.09** | **6.80** | 100 | 4,090 | 99.88, 97.3, 7.2 |
+
+The second meets the targets of quality and egress, main video by a small margin and in one run. Its other five regions have at least 99.97% audio and 99.89% main video.
+
+### Where the time goes
+
+Seed 9451, and in brackets run B of [2b49a263](where-the-time-goes.md), which was invalid, had no fault, and counts the limits in the same way. Times are seconds, and a machine has finished a phase when 99% of its requests have.
+
+| Phase | Limit | Half of the machines | 90% | Last | Long tail | Typical request | Slowest 1% |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Go live to first audio | 0.47 | 0.60 (0.56) | 1.54 (0.65) | 1.57 (12.6) | 0.04 (11.9) | 0.56 (0.55) | 1.44 (2.0) |
+| Go live to first picture | 2.47 | 2.68 (8.0) | 3.32 (24.9) | 3.51 (25.1) | 0.20 (0.2) | 1.62 (4.0) | 2.77 (17.9) |
+| Join to first audio | 0.07 | 1.54 | 2.03 | 3.11 | 1.08 | 1.00 (0.76) | 2.01 (4.6) |
+| Capture to arrival of audio | 0.114 | 0.339 (0.402) | 0.364 (0.478) | 0.387 (0.646) | 0.023 (0.168) | 0.221 (0.221) | 0.349 (0.426) |
+| Capture to saved on two disks | 0.05 | 0.185 | 0.221 | 0.234 | 0.013 | 0.140 (0.143) | 0.196 (0.248) |
+| Reading and verifying the recording | 0.31 | 0.05 (1.0) | 0.23 (1.0) | 0.26 (1.3) | 0.03 (0.3) | | |
+
+The last row's limit assumes a disk of 500 MB/s, and the page cache beats it; the earlier figure includes up to 1 s of the sampler. The mean machine, in percent of its 8 vCPUs:
+
+| Machines | Seconds | Computing | Kernel | Disk | Waiting for the host | Idle | Servers' cores | Sent, Mbit/s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 18 with servers | Joining, 0 to 60 | 5 (5) | 11 (13) | 0.0 | 4 (12) | 79 (70) | 0.43 | 27 (27) |
+| | Go live, 65 to 80 | 9 (8) | 14 (18) | 0.1 | 3 (8) | 73 (66) | 0.70 | 277 (208) |
+| | 80 to 180 | 7 (7) | 13 (17) | 0.1 | 2 (6) | 77 (70) | 0.53 (0.73) | 293 (329) |
+| 82 with pages (140) | Joining | 7 (3) | 7 (9) | 0 | 7 (17) | 79 (71) | | 13 (7) |
+| | Go live | 36 (20) | 11 (15) | 0 | 8 (17) | 45 (49) | | 190 (237) |
+| | 80 to 180 | 35 (26) | 11 (15) | 0 | 6 (15) | 47 (45) | | 197 (352) |
+
+**Why the last were last.** For first audio, all eight were in North America and 36% to 78% idle, so they waited for the relay. For the first picture, five of the eight were slower machines, with up to 21% steal time.
+For joins and arrival, most were in North America, with the kill, and half of those were slower machines too.
+
+**What stands in the way.**
+
+- **The failover** is nearly all of the loss: audio is at 93% and 96% for 2 s, and main video at 52% to 76% in six of the first seven seconds and under 98.5% for 17 s. The longest gap of audio is 0.8 s.
+  In the second after the kill, one survivor's machine ran out of processors: the proxies took 4.1 cores and were late for 61% of their stages, and the server got 2.4. About 700 pages then left that server for the other one, and came back within 6 s.
+  How much of this a server with cores of its own would have is not known. North America alone lost only 2 s of main video, at 94% and 98%, with the same kill on another seed and an earlier relay.
+- **The first picture** is now within 1.5 times its limit on the last machine. First audio is at 3 times for the slowest 1%, and a join at 15 times for the typical page. Neither is traced here.
+- **A server core** carries 4,090 pages over the run, and 4,970 in Europe, against the target of 6,000. A small region's servers are mostly their fixed cost.
+
+In the first run, North America's main video was between 25% and 87% for 35 s after the kill. Its cells were 75% to 95% busy and used under half of their budget, and one lowered 2,000 of its 2,360 members.
+Pages had read their busy cell's delay as a queue on their own uplink (0b36c267). One cell also lowered 1,300 members just before Go live, when its machine had 50% steal time for some seconds (92a428a0).
 
 ## What made runs valid
 
@@ -35,7 +86,8 @@ None has a violation.
   and among 90 it is tolerable. A probe does not foresee it: the worst machine of the first run had 0.2% in its probe, and 55% from second 95 on. So probes of 15 to 25 s, and a tenth more machines than needed, were enough.
 - **The first write to a huge page takes 3 to 5 ms** in these machines, and 0.1 ms once the host has allocated it. A worker therefore makes its heap resident before the start.
   Its gain is not proven. In the first run half of the workers did so, and their healthy machines were as late as the others' (0.3%). The four latest machines were all among the others, but a later one had a resident heap.
-- **Not needed:** cheaper key frames, or keeping a cell's pages on few machines. With 30 peers, a worker of 450 pages takes 2.6 cores, and its tunnel 0.5.
+- **Not needed at this size:** cheaper key frames, or keeping a cell's pages on few machines. With 30 peers, a worker of 450 pages takes 2.6 cores, and its tunnel 0.5.
+  A region of over 32 workers is now placed by its groups, which only `town-hall` used. Its gain is not measured.
 
 ## 13,000 pages while the relay changed
 
@@ -100,6 +152,7 @@ A region that starts empty is slower, because it has only the floor: the first 3
 One cell carries about 4,400 pages while they keep joining. **It then breaks the wrong way.** Admission only slows down, so the cell takes 7,650 members, cuts everybody's video, and finally loses its audio: 68 `audio_stall`.
 The first 2,000 had 95.8% of their audio and 73% of their picture. No problem on the console names the processor. The lags were 2, 4, 2 and 4 ms, but the run is invalid:
 the waiting pages' connections took the worker's 20,000 descriptors at some time, which can only have kept newcomers out.
+31777ff2 has since made arrivals wait at such a cell. **That is not confirmed on machines.**
 
 ## Procedure
 

@@ -2,6 +2,7 @@
 
 `scenarios/all-browsers.yaml` at full size on 2b49a263: 40,000 emulated pages, 12 speakers and the reference's 18 server processes, on real sockets and disks.
 Pages join within 30 s, the producer goes live at second 65, and the meeting ends at second 180.
+[A later, valid run](full-size-on-machines.md#where-the-time-goes) has its table beside this one.
 
 **Both runs are invalid, and both break the audio promise.** The hosts withheld 15% of the processor time of the pages' machines, so the link emulation was 37 and 38 ms late at p99, where 10 ms is allowed.
 They show the relay on machines that stall for up to 1.4 s. The simulator, whose machines never stall, is the control.

@@ -116,7 +116,9 @@ In the runs that I read, the remaining loss came from members scattered over cel
 | The step down | `deep-cascade` at scale 0.4 has 54% and 59% of the picture, against 89% and 87%. Its limit on the server's load alone gains nothing (90% and 87%). |
 | Deferred single feeds | Equal on 24 workloads and four bursts. But the floor carries the audio of 164 instead of 170, a restart opens 113 links, and a throttle costs more audio. |
 | Admission with only audio | Equal on those too. But firewalled offices behind a reverse proxy have 36% of main video after a failover, against a bound of 80%. One seed. |
-| The first cohort, shared congestion, the four funding states | Not tried again. |
+| Shared congestion | Throttled regions of 400 and 500 pages have 46% and 70% of their audio, against a bound of 90%. The allocator divides the servers' egress, and that loss is in the pages' downlinks. |
+| The first cohort's choice of seeds and shedding | `cold-burst-browsers` at scale 0.2 has 82% and 79% of its audio in 8 s, against 91% and 60% with it (seeds 9471 and 9472). That is within the noise, so **it may be deletable.** It was built for 13,000 and for reverse proxies, where this was not run. |
+| The four funding states | Not tried again. |
 
 So **the constants did not halve.** Named numeric constants without enumerations are 367 in the release's `cell`, `tracker` and `egress`, and 359 now, beside 23 in `allocator`. The ramps that were deleted had about 30, and other work added some.
 Most belong to sites, uplinks, viewers and the cap's accounting, which no allocator replaces.

@@ -132,4 +132,4 @@ Most belong to sites, uplinks, viewers and the cap's accounting, which no alloca
 - A member that falls from main video to thumbnails has no picture until the next key frame. Campaign seeds with a return from the fallback region are near their bounds for that reason.
 - Among 150 who cannot share, 3 of 11 further seeds still have one second with 88% to 98% of the audio without any fault. The old policy has one such seed. Four have 1 or 2 s at 90% to 95% after a split.
 - In workloads, the rest of the loss is members scattered over cells, queued handshakes, and audio that exceeds the floor.
-- `town-hall`, `region-flaps` and 300 workloads have not been run on the allocator.
+- `region-flaps` and 300 workloads have not been run on the allocator. [India of `town-hall`](waiting-room.md#india-of-town-hall) has.

@@ -85,6 +85,35 @@ The excerpts' savings also counted the whole wait as the first second, so single
 - **Backups.** Every page dialed its backup with its first delivery. In the ramp, handshakes took a quarter of the servers' time. Pages that have waited now spread those dials over two redial spreads, 17 s at 13,000.
 - **The return to a restarted server.** A group learned of its move and opened 2,200 connections in 2 s. That saturated the cell, so those who had joined it went back, and main video was at 92% to 98% for 9 s. The cell is now the group's backup for 2.5 s first.
 
+Neither was measured alone. With both, the 40,000 on machines had 99.95% of audio and 99.09% of main video. North America had 99.88% and 97.3%, and **its killed server still cost 7 s at 52% to 76% of main video.**
+
+## India of town-hall
+
+At full size, with a warmup of 120 s instead of 200, and only until 6 or 8 s after Go live at second 10. A run takes about 100 core-minutes.
+
+| Second | 11 | 12 | 13 | 14 | 15 |
+| --- | --- | --- | --- | --- | --- |
+| Target for audio, % | 90 | 90 | 90 | 99.9 | 99.9 |
+| Audio on 92a428a0, seed 9411 | **84.2** | 98.3 | 99.7 | 99.96 | 100.00 |
+
+Main video is owed from second 15, and had 99.2%, 99.2% and 99.6% against a target of 99%. There was no violation. Good sessions were 29% of these 7 s, in which 70 ms of lost audio fail one. That says nothing about the target of 97% over 110 s, which **was not measured.**
+
+**The arithmetic of second 11.** No credit counts before about 11.4 s. The floor of 34,500 is 10.6 MB/s, and the joins have left nothing in advance.
+
+| Use | MB/s |
+| --- | --- |
+| Acknowledgments, `Status` and STUN of those who wait | 5.5 |
+| Signals and handshakes of the joins in progress | Up to 5.5 |
+| Seeds of audio | 2.3 |
+| Seeds of video, if all started | 50 |
+| Audio of the 5% without UDP | 14 |
+
+So those 5% cannot have audio before the credit. Another 1,250 members and some of 1,100 queued connections were not admitted yet, which is 4% to 7%. **The bound is thus about 90%,** and 84% is not within a quarter of its loss.
+The mesh lost audio too, while the budget was overdrawn. Untried: no answers to STUN in the first 1.4 s, as after a pause, which would free a third of the floor.
+
+That run also showed that the first cohort took the level from half of the pages without UDP, although the allocator had paused their copies. Paused copies now stay.
+With 900 joins at the Go live of 1,500 (seed 9461), those pages have 96% of their main video instead of 74%, and all have 94.2% of the audio instead of 94.6%.
+
 ## Not built
 
 - **The assignment in the page's configuration.** It would save the first handshake of five in six pages: 22 of 190 MB at 13,000, and more with a real certificate chain. The testbed on sockets makes no such request, so machines could not have confirmed it.

@@ -33,6 +33,9 @@ The figure is the planned egress without the pages that lack UDP, in kB/s, for s
 
 Rescues rose by 0.03 to 0.05 points, since the trees are deeper. One seed can now carry a stripe to most of a cell. Both rows already have the smaller number of copies for offices, which gained about 0.15 points.
 
+**A risk that is not measured:** the loss of such a seed. In the run of 40,000 on machines, one cell of 2,500 had a single seed of audio just after its failover, and its region had 93% and 96% of the audio for 2 s. An earlier run had 99%.
+That cell was also slow to take its members, so the cause is not known. A least number of seeds for audio is untried, and would cost about 0.003 points for each.
+
 ## What failed
 
 **Seeds of video as the relays of the second audio path.** The server sends them that stripe anyway, so 16 copies seemed to be free. It saved one: their upload is fully booked.

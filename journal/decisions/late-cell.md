@@ -59,7 +59,15 @@ A trace of each tick showed these faults. Five seeds were run for most steps. Un
 | Each cell started main video beside its thumbnails. | A group that exceeds the limit must begin in its first quarter, and one that resumes needs 1.5 times its rate. | Seed 2 went from 0% to 96% with the first, and on a later commit from 89% to 91% with the second. |
 | Cells requested key frames because delivery was not reported yet. | Copies that play count as delivery. | Measured only with the first quarter. |
 
-**It remains marginal.** Seeds 1, 2, 3, 5 and 7 have 93%, 94%, 81%, 87% and 96% of main video from 3.5 s after the pause. None of them collapses any more, and before the first remedy one of five did.
+**It remains marginal, and is no better than before.** The table has main video in percent from 3.5 s after the pause, by seed. Even seeds use a reverse proxy, and cfd0df5c has other changes too.
+
+| Build | 1 | 2 | 3 | 4 | 5 |
+| --- | --- | --- | --- | --- | --- |
+| d0705b29 | 96 | 71 | 97 | 94 | 82 |
+| cfd0df5c | 97 | 94 | **0** | 92 | 95 |
+
+In seed 3 the headroom ran out 2 s after the pause, before any credit. Main video had not returned when the run ended 6.5 s after the pause, and audio fell to 69%. Where both builds recover, the newer one does so up to 1 s later.
+The test's own `reverse_proxy` run fails on cfd0df5c, with 65% of main video and 97.8% of audio. It passed on b25a7312 with the remedies above.
 The next steps are an earlier first report, which changes the ledger, and ranking groups across cells: an office earns three times as much for a byte as the other cells' seeds.
 
 ## Overload

@@ -10,6 +10,14 @@ One machine carries about 3,000 pages, so it cannot answer these.
 3. At how many pages, and at how many joins a second, does one server break, and what do newcomers and members then see? That needs one machine for it and up to 30 for the pages.
 4. How large a `town-hall` can be run?
 
+## Answers
+
+1. **Yes:** 99.954% audio, 99.09% main video and 6.8% egress. The failover limits it.
+2. **Yes, in five of five runs,** on servers that share 8 vCPUs with the testbed.
+3. One cell broke at about 4,400 pages, and did not refuse newcomers. A region of three servers admits 600 a second, and those who play keep playing.
+4. 100,000 ran, but the run is invalid and its largest region collapsed.
+
+All runs took 803 core-hours, of which `town-hall` took 410, half of them for starting 150 more machines and copying files to all.
 The machines are those of [the earlier runs](pages-per-vcpu.md), with 8 vCPUs each. Their network is a user-space tunnel on the same vCPUs, and their speed differs by up to a factor of 2.
 They were much quieter than in [the climb](climb-on-machines.md): 55% to 85% had under 4% steal time in a probe. Lags are `observed`, `server`, `transfer` and `real_time` at p99, in ms. Servers have TLS and log at the debug level.
 
@@ -63,6 +71,42 @@ For joins and arrival, most were in North America, with the kill, and half of th
 
 In the first run, North America's main video was between 25% and 87% for 35 s after the kill. Its cells were 75% to 95% busy and used under half of their budget, and one lowered 2,000 of its 2,360 members.
 Pages had read their busy cell's delay as a queue on their own uplink (0b36c267). One cell also lowered 1,300 members just before Go live, when its machine had 50% steal time for some seconds (92a428a0).
+
+## 100,000 attendees
+
+`town-hall` ran once at full size: aa63b027, seed 9461, 29 machines for servers and 210 for attendees, or 60 a vCPU. Its measured time was cut from 120 s to 110 s for cost.
+**It is invalid (19, 131, 145, 210), and India broke the audio promise:** 9 `audio_stall`, and no other violation. The report is `results/sockets/town-hall-100000-seed-9461.json`.
+
+| Region | Attendees | Audio, % | Main, % | Egress, % | Pages a core |
+| --- | --- | --- | --- | --- | --- |
+| Target | | 99.95 | 99.5 | 8 | |
+| All | 100,000 | 92.4 | 55.0 | 8.8 | 2,390 |
+| India | 45,000 | 83.9 | 29.7 | 6.6 | 2,810 |
+| North America, Europe, East Asia | 8,000 to 20,000 | 99.0 to 99.4 | 68 to 78 | 8.8 to 12.7 | 1,640 to 2,460 |
+| The other four | 1,000 to 5,000 | 99.6 to 100 | 95 to 99 | 7.8 to 9.3 | 1,700 to 1,950 |
+
+| Phase, in seconds | Limit | Half of the machines | 90% | Last | Long tail | Typical request | Slowest 1% |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Go live to first audio | 0.47 | 2.7 | 5.8 | 44.9 | 39.2 | 0.56 | 3.5 |
+| Go live to first picture | 2.47 | 7.0 | 14.6 | 100.4 | 85.8 | 2.3 | 10.4 |
+| Join to first audio | 0.07 | 9.4 | 57.5 | 72.7 | 15.2 | 1.5 | 48.8 |
+| Capture to arrival of audio | 0.119 | 0.484 | 0.636 | 0.746 | 0.110 | 0.257 | 0.569 |
+| Capture to saved on two disks | 0.05 | 0.234 | 14.5 | 15.4 | 0.9 | 0.144 | 0.585 |
+| Reading and verifying the recording | 0.84 | 0.34 | 0.73 | 0.79 | 0.06 | | |
+
+From second 25 on, the attendees' machines computed for 47%, were in the kernel for 16%, waited for the host for 5% and were idle for 33%. The servers' had 21%, 28%, 3% and 48%.
+
+**What stands in the way.** The run cannot separate the relay from the testbed, and none of this is traced further.
+
+1. **The waiting room worked,** and Go live began well: India had 82% of its audio at second 11, 95% at 13 and 99% at 19, with 87% of its main video.
+2. **India's cells ran out of processor time while 340 pages a second joined.** At second 20 only 1% of the pages' stages and 2% of the servers' were late, so this part is probably the relay's, on shared cores.
+   On the one server that we read, a cell of 2,200 was 93% busy from second 14 and its planned video fell from 41 to 18 MB/s. A third cell grew from 43 to 1,026 members, to which it sent up to eight times its plan.
+3. **The testbed then failed.** At second 34 India's proxies were late for 88% of their stages, and four of the eight workers reached their limit of 20,000 descriptors. India played nothing from second 35 to 39,
+   although lags were back to 0 and its servers sent only 5 MB/s of control traffic. Why media stopped for that long is not known; one server logged a pause of 350 ms, and two logged congested links to other regions.
+4. **From second 46 the pages' machines were saturated,** with 35% of their stages late, and North America and Europe fell to about 20% of their main video at once. They needed 50 s to return to 95%.
+   The likely start is a machine that hosted a speaker; several of those were 40% to 100% late. At 2.5 Mbit/s the earlier valid run had 42 pages a vCPU, which would be 2,400 vCPUs here.
+
+Next, run India alone at 42 pages a vCPU (8 and 134 machines), with more descriptors for the servers' workers, and give the speakers machines without pages.
 
 ## What made runs valid
 

@@ -339,6 +339,12 @@ func (client *Client) SetReducedQuality(_ clock.Instant, isReduced bool) {
 // GetAudioLead implements playout.BufferingPlayer.
 func (client *Client) GetAudioLead() time.Duration { return client.output.getAudioLead() }
 
+// IsForwarding implements playout.ForwardingPlayer.
+func (client *Client) IsForwarding() bool {
+	forwarder, canForward := client.config.Player.(playout.ForwardingPlayer)
+	return canForward && forwarder.IsForwarding()
+}
+
 // TakeLoss implements playout.BufferingPlayer.
 func (client *Client) TakeLoss(kind media.Kind) bool {
 	return client.output.buffering != nil && client.output.buffering.TakeLoss(kind)

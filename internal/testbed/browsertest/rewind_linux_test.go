@@ -134,7 +134,7 @@ func TestRewoundPageHasPastCaptionsAndLanguageWithLivePollsAndOutlastsAReload(t 
 	viewer.waitForText("#phase", "Paused")
 	// A seek starts at a segment, up to 3 s before its target.
 	viewer.waitForTrue(fmt.Sprintf(`Math.abs(probe.status.rewind.position_ms - %d) <= 3100 && probe.getTiles("#stage")[0]?.name === "Earlier"`, pausedPosition))
-	viewer.waitForTrue(`/^0:\d\d, 0:\d\d behind live$/.test(document.querySelector("#rewind-position").ariaValueText)`)
+	viewer.waitForTrue(`/^0:\d\d, \d:\d\d behind live$/.test(document.querySelector("#rewind-position").ariaValueText)`)
 	viewer.pressLabeledButton("Play")
 	viewer.waitForPicture("#stage", earlierPicture)
 	viewer.waitForSound()

@@ -50,6 +50,8 @@ Each file of `decisions/` gives one problem, the options that were tried with th
 - [New server keys wait for the meeting's end](decisions/key-replacement.md)
 - [Certificates by ACME, for a name that leads to any server](decisions/acme.md)
 - [What a page costs its laptop and its server](decisions/page-cost.md)
+- [A page pays for wake-ups](decisions/page-wake-ups.md)
+- [The page's part of rewinding](decisions/rewind-page.md)
 - [Mixing the MP4's sound in parallel](decisions/parallel-mix.md)
 - [Newcomers to a lost region, and a region scattered over cells](decisions/lost-region-newcomers.md)
 - [Agreeing on the layout](decisions/layout.md)

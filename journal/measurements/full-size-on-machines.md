@@ -102,7 +102,7 @@ From second 25 on, the attendees' machines computed for 47%, were in the kernel 
 2. **India's cells ran out of processor time while 340 pages a second joined.** At second 20 only 1% of the pages' stages and 2% of the servers' were late, so this part is probably the relay's, on shared cores.
    On the one server that we read, a cell of 2,200 was 93% busy from second 14 and its planned video fell from 41 to 18 MB/s. A third cell grew from 43 to 1,026 members, to which it sent up to eight times its plan.
 3. **The testbed then failed.** At second 34 India's proxies were late for 88% of their stages, and four of the eight workers reached their limit of 20,000 descriptors. India played nothing from second 35 to 39,
-   although lags were back to 0 and its servers sent only 5 MB/s of control traffic. Why media stopped for that long is not known; one server logged a pause of 350 ms, and two logged congested links to other regions.
+   although lags were back to 0 and its servers sent only 5 MB/s of control traffic. Why media stopped for that long is not known; of the two servers whose logs we read, one logged a pause of 350 ms, and both congested links to other regions.
 4. **From second 46 the pages' machines were saturated,** with 35% of their stages late, and North America and Europe fell to about 20% of their main video at once. They needed 50 s to return to 95%.
    The likely start is a machine that hosted a speaker; several of those were 40% to 100% late. At 2.5 Mbit/s the earlier valid run had 42 pages a vCPU, which would be 2,400 vCPUs here.
 

@@ -8,6 +8,8 @@ import { rewindText } from "./rewind_text.js";
 import { setContent, syncChildren } from "./widgets.js";
 
 const renderIntervalMs = 50;
+// A script or an extension can choose a language without a "change" event.
+const idleIntervalMs = 500;
 const shownCaptionCount = 2;
 
 /** @type {Map<number, string>} By speaker ID. A caption can outlast its speaker's time on stage. */
@@ -33,10 +35,10 @@ export function showCaptions(isUnattended = false) {
     renderCaptions();
   });
   let timer = 0;
-  /** Repeats itself while a language is chosen. */
+  /** Repeats itself while the meeting offers captions. */
   function renderCaptions() {
     clearTimeout(timer);
-    if (select.value) timer = setTimeout(renderCaptions, renderIntervalMs);
+    if (select.options.length > 1) timer = setTimeout(renderCaptions, select.value ? renderIntervalMs : idleIntervalMs);
     const [source, names] = rewindText.isActive ? [rewindText, rewindText.speakerNames] : [liveText, captionSpeakerNames];
     const captions = source.listDueCaptions(select.value).slice(-shownCaptionCount).map(({ key, text, speaker = 0 }, index, shown) => {
       const name = speaker === shown[index - 1]?.speaker ? undefined : names.get(speaker);

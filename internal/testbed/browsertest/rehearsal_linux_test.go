@@ -13,6 +13,9 @@ import (
 )
 
 func TestPagesOfARehearsalLinkSupplyEachOtherAndEnterItsReport(t *testing.T) {
+	if !enterLAN(t) {
+		return
+	}
 	cluster := startProducedCluster(t)
 	testutil.CheckNoError(t, cluster.EnableRehearsals())
 	link, browser := config.FormatLink(cluster.Deployment.Regions[0].Servers[0].URL, cluster.Agent.RehearsalToken), startBrowser(t)

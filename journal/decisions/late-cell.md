@@ -68,6 +68,7 @@ A trace of each tick showed these faults. Five seeds were run for most steps. Un
 
 In seed 3 the headroom ran out 2 s after the pause, before any credit. Main video had not returned when the run ended 6.5 s after the pause, and audio fell to 69%. Where both builds recover, the newer one does so up to 1 s later.
 The test's own `reverse_proxy` run fails on cfd0df5c, with 65% of main video and 97.8% of audio. It passed on b25a7312 with the remedies above.
+On 586313bf, seeds 1 to 10 have 98, 65, 0, 92, 95, 90, 94, 92, 94 and 97. A `resumeFactor` of 1 gives the same figures, so it neither causes this nor helps there.
 The next steps are an earlier first report, which changes the ledger, and ranking groups across cells: an office earns three times as much for a byte as the other cells' seeds.
 
 ## Overload

@@ -95,10 +95,12 @@ At full size, with a warmup of 120 s instead of 200, and only until 6 or 8 s aft
 | --- | --- | --- | --- | --- | --- |
 | Target for audio, % | 90 | 90 | 90 | 99.9 | 99.9 |
 | Audio on 92a428a0, seed 9411 | **84.2** | 98.3 | 99.7 | 99.96 | 100.00 |
+| Audio on aa63b027, seed 9412 | 94.9 | 99.5 | 99.90 | 99.99 | 100.00 |
 
-Main video is owed from second 15, and had 99.2%, 99.2% and 99.6% against a target of 99%. There was no violation. Good sessions were 29% of these 7 s, in which 70 ms of lost audio fail one. That says nothing about the target of 97% over 110 s, which **was not measured.**
+Main video had at least 99.2% from second 15 in the first run, and 99.9% from second 14 in the second, against a target of 99%. Neither had a violation. The second has the corrected savings and keeps paused copies, but also another seed.
+Good sessions were 29% and 81% of these few seconds, in which 50 to 70 ms of lost audio fail one. That says nothing about the target of 97% over 110 s, which **was not measured.**
 
-**The arithmetic of second 11.** No credit counts before about 11.4 s. The floor of 34,500 is 10.6 MB/s, and the joins have left nothing in advance.
+**The arithmetic of second 11.** In the first run, no credit counted before about 11.4 s. The floor of 34,500 is 10.6 MB/s, and the joins have left nothing in advance.
 
 | Use | MB/s |
 | --- | --- |
@@ -108,10 +110,10 @@ Main video is owed from second 15, and had 99.2%, 99.2% and 99.6% against a targ
 | Seeds of video, if all started | 50 |
 | Audio of the 5% without UDP | 14 |
 
-So those 5% cannot have audio before the credit. Another 1,250 members and some of 1,100 queued connections were not admitted yet, which is 4% to 7%. **The bound is thus about 90%,** and 84% is not within a quarter of its loss.
-The mesh lost audio too, while the budget was overdrawn. Untried: no answers to STUN in the first 1.4 s, as after a pause, which would free a third of the floor.
+So those 5% cannot have audio before the credit. Another 1,250 members and some of 1,100 queued connections were not admitted yet, which is 4% to 7%. **Until the credit, the bound is thus about 90%.** The second run exceeds it because its credit paid for most of that second: it sent 117 MB in it, and the first 56.
+In the first run the mesh lost audio too, while the budget was overdrawn. Untried: no answers to STUN in the first 1.4 s, as after a pause, which would free a third of the floor.
 
-That run also showed that the first cohort took the level from half of the pages without UDP, although the allocator had paused their copies. Paused copies now stay.
+The first run also showed that the first cohort took the level from half of the pages without UDP, although the allocator had paused their copies. Paused copies now stay.
 With 900 joins at the Go live of 1,500 (seed 9461), those pages have 96% of their main video instead of 74%, and all have 94.2% of the audio instead of 94.6%.
 
 ## Not built

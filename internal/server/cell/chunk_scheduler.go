@@ -73,10 +73,13 @@ func (scheduler chunkScheduler) canSendChunk(attendee *client, index, byteCount 
 	return scheduler.budget.CanSpend(scheduler.now, priority, byteCount+int(reserveBytes))
 }
 
+// minReservingBacklog is the backlog from which earlier members precede newcomers in the budget. A smaller one does not exhaust it.
+const minReservingBacklog = 64
+
 // getAudioReserveBytes returns what a manifest for attendee leaves in the budget. The allocator pauses audio only after a refusal,
 // and in a burst of joins that refusal must hit a newcomer.
 func (scheduler chunkScheduler) getAudioReserveBytes(attendee *client, cause wire.Cause) int {
-	if cause != wire.ServerFedCause || !scheduler.tracker.HasBacklog() || scheduler.tracker.PrecedesBacklog(attendee.member) {
+	if cause != wire.ServerFedCause || scheduler.tracker.GetBacklogCount() < minReservingBacklog || scheduler.tracker.PrecedesBacklog(attendee.member) {
 		return 0
 	}
 	return int(allocator.BurstDuration.Seconds() * attendee.member.GetPrecedingRate(stripe.Base))

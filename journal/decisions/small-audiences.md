@@ -73,3 +73,12 @@ Later edits for failing tests were not measured on this set: the limit of 800 in
 | The same on seed 77, 14 s | 55.2% | 52.5% |
 
 The first difference was within the noise of one seed. In the second, 470 of 900 agents wait when the uplinks return. Rescues of audio take 2.7 MB in 2 s, the window is empty, and admissions, which rank below rescues, wait for 3 s.
+
+## Adjustments that single tests chose
+
+Each restored a test that failed on main. None was measured on new seeds.
+
+- Earlier members precede newcomers in the budget only from a backlog of 64 (`TestLanguageTravelsOnlyTowardItsListeners`).
+- `canFeedAll` applies from 8 waiting members. It had cost an attendee behind a proxy the picture in campaign seed 7001058 (bisected to 7817b261; a threshold of 4 still fails). The mechanism was not traced.
+
+[A patch](../patches/readmission-before-rescues.patch) that readmits agents before audio rescues is not applied, for lack of time to test it. It cut the bad seconds after `uplink-outage`'s outage from 5 to 3, and from 1 to 0 with seed 77.

@@ -39,6 +39,7 @@ Each file of `decisions/` gives one problem, the options that were tried with th
 - [Moderators, and questions for speakers](decisions/moderators.md)
 - [Automatic captions](decisions/automatic-captions.md)
 - [Interpreters](decisions/interpreters.md)
+- [Rewind through the mesh](decisions/rewind.md)
 - [A lost region](decisions/fallback-region.md)
 - [Offices without outside UDP](decisions/firewalled-offices.md)
 - [Small regions: lending the floor between cells](decisions/floor-lending.md)

@@ -44,7 +44,8 @@ In Chromium without a GPU, on three cores of a machine at a load of 40 to 60. Th
 | End after a removal | 0.3 to 0.9 s | 5 |
 
 The probe hears a note 40 ms after its start and 40 ms before the loudspeaker, so the first rows are accurate only to about that. Five of these tests at once, beside three simulations
-on the same three cores, starved their speakers and failed, most of them before any rewind.
+on the same three cores, starved their speakers and failed, most of them before any rewind. With one such test beside the simulations, a page once got only a tenth of its
+rewound bytes from its peer, and in the next run 84%. A starved supplier is the likely cause, which was not confirmed.
 
 ## What went wrong
 

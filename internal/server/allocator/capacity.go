@@ -20,8 +20,8 @@ const (
 	startShare = 0.4
 	// Control messages lower the rate for audio by at most maxControlShare. More is a burst of joins, which waits for audio.
 	maxControlShare = 0.25
-	// Up to maxSteadyShare of the floor is kept for audio until the end of each window. More audio relies on the credit of video.
-	maxSteadyShare = 0.35
+	// Up to MaxSteadyShare of the floor is kept for audio until the end of each window. More audio relies on the credit of video.
+	MaxSteadyShare = 0.35
 	// repairShare of the seeds' rate is left for the repairs in their subtrees.
 	repairShare = 0.12
 	// Video is admitted up to admissionShare of its rate, and evicted above planShare. Audio needs no room for key frames, and is
@@ -207,7 +207,7 @@ func (conditions *Conditions) estimateSendBudget(capacity *Capacity, reserveByte
 	if capacity.Order == AudioFirst {
 		duration = egress.WindowDuration
 	}
-	steadyRate := min(conditions.AudioRate+min(conditions.ControlRate, maxControlShare*conditions.FloorRate), maxSteadyShare*conditions.FloorRate)
+	steadyRate := min(conditions.AudioRate+min(conditions.ControlRate, maxControlShare*conditions.FloorRate), MaxSteadyShare*conditions.FloorRate)
 	rate := steadyRate + conditions.GetAffordableRate(steadyRate, reserveBytes, duration)
 	sent := *conditions
 	sent.SeedRate = 0 // Repairs have only what the planned copies leave.

@@ -209,7 +209,9 @@ func (loop *allocationLoop) describeUsage(usage *egress.CellUsage) {
 	}
 	usage.IsInterrupted = planner.funding.isHoldingPlan() && planner.wasInterrupted() && !loop.tracker.IsRecovering()
 	if usage.IsInterrupted && planner.funding.isAwaitingCredit() {
-		usage.EssentialRate = planner.streams.getEssentialRate(true)
+		// A larger reserve would withhold bytes with which the allocator has planned to earn the credit.
+		steadyRate := min(planner.streams.getEssentialRate(true), allocator.MaxSteadyShare*loop.conditions.FloorRate)
+		usage.EssentialRate = max(usage.EssentialRate, steadyRate)
 	}
 	if result.Capacity.Order != allocator.AudioFirst && planner.funding.isHoldingPlan() && planner.lastIdle < loop.now {
 		deficitRate := max(result.AudioRate+result.EarningRate-loop.conditions.Allowance, 0)

@@ -45,7 +45,7 @@ The parts of a row were not measured apart, since a run takes 16 core-minutes. T
 Seeds 9702 and 9703, which were not used for tuning, ran on later commits: audio from 18 s, main video within 20 s, and no violation.
 
 **On machines** (13,000 pages, one killed server, valid), the last row took audio from 98.8% to 99.93% and main video from 88.0% to 98.6%. The first figures are those of the same region in a run of 40,000.
-With later changes to the tracker, `server-stalls` met both targets in five of five runs.
+With later changes to the tracker, `server-stalls` met both targets in five of five runs, four of them valid, on servers that shared 8 vCPUs with the testbed.
 
 ## The first credit after a pause
 
@@ -59,7 +59,7 @@ A trace of each tick showed these faults. Five seeds were run for most steps. Un
 | Each cell started main video beside its thumbnails. | A group that exceeds the limit must begin in its first quarter, and one that resumes needs 1.5 times its rate. | Seed 2 went from 0% to 96% with the first, and on a later commit from 89% to 91% with the second. |
 | Cells requested key frames because delivery was not reported yet. | Copies that play count as delivery. | Measured only with the first quarter. |
 
-**It remains marginal, and is no better than before.** The table has main video in percent from 3.5 s after the pause, by seed. Even seeds use a reverse proxy, and cfd0df5c has other changes too.
+**With these it was no better than before.** The table has main video in percent from 3.5 s after the pause, by seed. Even seeds use a reverse proxy, and cfd0df5c has other changes too.
 
 | Build | 1 | 2 | 3 | 4 | 5 |
 | --- | --- | --- | --- | --- | --- |
@@ -69,6 +69,25 @@ A trace of each tick showed these faults. Five seeds were run for most steps. Un
 In seed 3 the headroom ran out 2 s after the pause, before any credit. Main video had not returned when the run ended 6.5 s after the pause, and audio fell to 69%. Where both builds recover, the newer one does so up to 1 s later.
 The test's own `reverse_proxy` run fails on cfd0df5c, with 65% of main video and 97.8% of audio. It passed on b25a7312 with the remedies above.
 On 586313bf, seeds 1 to 10 have 98, 65, 0, 92, 95, 90, 94, 92, 94 and 97. A `resumeFactor` of 1 gives the same figures, so it neither causes this nor helps there.
+
+**Two estimators of one reserve disagreed.** On 3ac54d2a three of seeds 1 to 8 missed the test's 90% of main video. A trace of seed 2 showed each server's headroom start at 1.2 to 1.6 MB of its 3.6 MB, and end after 1.1 s,
+0.6 s before the credit. The pool kept up to half of the floor for the seeds' audio, while the allocator had chosen its groups on the assumption of 35%. The reserve after an interruption is now at most that share.
+The table has the mean of main video in the last three seconds, in percent, one run each.
+
+| Variant | 1 | 2 | 5 | 6 | 7 | 8 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before | 97 | 4 | 79 | 95 | 89 | 92 |
+| Cells yield the floor in turn, as after a restart | 0 | 0 | 2 | 11 | 0 | 0 |
+| Only each cell's first group may exceed its limit, and a `resumeFactor` of 2 | 97 | 92 | 74 | 4 | 0 | 0 |
+| A group may begin in the first half again, and a `resumeFactor` of 1 | 97 | 5 | 80 | 92 | 92 | 96 |
+| No key frame request while a copy plays | 97 | 40 | 78 | 97 | 92 | 93 |
+| Groups that are sent precede paused ones, whose rank had flipped between two ticks | 98 | 70 | 95 | 96 | 93 | 91 |
+| 0.6 times the reserve | 95 | 93 | 96 | 96 | 96 | 97 |
+| **The reserve at most 35% of the floor** | 97 | 93 | 94 | 97 | 93 | 99 |
+
+**Wrong guess:** that the cells spent too much. Sending less is much worse, since a delivery under four times the floor earns nothing. The cost of the smaller reserve is up to 3 points of audio in the two seconds after the pause.
+Of the new seeds 9 to 16, six pass the test's limits. Seeds 15 and 16 reach 90% of main video only 5 s after the pause (n-stalls2). The order of sent groups helped too, but gained nothing beside the smaller reserve, and is not in the code.
+
 The next steps are an earlier first report, which changes the ledger, and ranking groups across cells: an office earns three times as much for a byte as the other cells' seeds.
 
 ## Overload

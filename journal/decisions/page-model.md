@@ -115,4 +115,4 @@ and then `TestMeshOutlastsARestartOfAllServers/pages`, with 95 dials against a l
 The two campaign seeds that failed with its first version now pass.
 
 Most of those dials are no lost links. A cell without credit withdraws the relays' second paths of audio, and assigns them again about 6 s after the restart, so the count depended on whether
-that fell into the run. On five seeds there were 48 to 71 such dials, and 8, 8, 24, 37 and 112 others. The test now bounds the two kinds separately.
+that fell into the run. On five seeds there were 48 to 71 such dials, and 8, 8, 24, 37 and 112 others. The test bounded the two kinds separately for a while, which allowed half as many more in all. It has its earlier total again, and the bound on the others.

@@ -13,7 +13,7 @@ One machine carries about 3,000 pages, so it cannot answer these.
 ## Answers
 
 1. **Yes:** 99.954% audio, 99.09% main video and 6.8% egress. The failover limits it.
-2. **Yes, in five of five runs,** on servers that share 8 vCPUs with the testbed.
+2. **Yes, in five of five runs,** four of them valid, on servers that share 8 vCPUs with the testbed.
 3. One cell broke at about 4,400 pages, and did not refuse newcomers. A region of three servers admits 600 a second, and those who play keep playing.
 4. 100,000 ran, but the run is invalid and its largest region collapsed.
 
@@ -164,7 +164,7 @@ North America alone, with the kill at second 60, on 3 machines for servers and 2
 | 9445 | 92a428a0 | 22, 23 | 97.52 | 92.9 | 6.6 | 2,579 | None | 2, 5, 4, 9 | **Yes** |
 | 9445 | 1b181d26 | 26, 34 | 94.16 | 78.3 | 7.2 | 2,032 | None | 2, 9, 4, 6 | **Yes** |
 
-92a428a0 meets both targets in five of five runs, and the release in one.
+92a428a0 meets both targets in five of five runs, of which one is invalid, and the release in one.
 
 ## Overload
 

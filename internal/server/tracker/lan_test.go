@@ -68,24 +68,35 @@ func (cell *cell) countServerCopies(index int) (count int) {
 }
 
 func TestLANTakesCopiesForItsDepthOnlyAfterProbesOfItsLink(t *testing.T) {
-	const memberCount, tickCount = 900, 300
+	const tickCount = 300
 	for name, testCase := range map[string]struct {
+		memberCount                int
+		isStalling                 bool
 		probeResult                wire.PeerID
 		maxMeanDepth               float64
 		minCopyCount, maxCopyCount int
-	}{"probes fail": {wire.NoSupplier, 7, 1, 1}, "probes pass": {wire.ServerSupplier, 3.7, 3, memberCount / 30}} {
+	}{
+		"large, probes fail": {900, false, wire.NoSupplier, 7, 1, 1}, "large, probes pass": {900, false, wire.ServerSupplier, 3.7, 3, 30},
+		"stalling, probes fail": {600, true, wire.NoSupplier, 7, 1, 1}, "stalling, probes pass": {600, true, wire.ServerSupplier, 3.7, 3, 20},
+	} {
 		t.Run(name, func(t *testing.T) {
+			memberCount := testCase.memberCount
 			meeting := newOffice(t, 1, memberCount)
 			for _, own := range meeting.peers {
 				own.report.ReachedPeer = testCase.probeResult
 			}
-			meeting.runTicks(tickCount)
+			for tick := 0; tick < tickCount; tick += 3 {
+				if testCase.isStalling {
+					meeting.peers[tick].member.NoteAudioRequest(meeting.now)
+				}
+				meeting.runTicks(3)
+			}
 			meeting.checkPaths(0)
 			depthSum := 0
 			for _, own := range meeting.peers {
 				depthSum += meeting.getAudioDepth(own)
 			}
-			if meanDepth := float64(depthSum) / memberCount; meanDepth > testCase.maxMeanDepth {
+			if meanDepth := float64(depthSum) / float64(memberCount); meanDepth > testCase.maxMeanDepth {
 				t.Errorf("the mean depth is %.2f, expected at most %.1f", meanDepth, testCase.maxMeanDepth)
 			}
 			for index := range meeting.tracker.GetLayout().GetLevelStripes(stripe.FullLevel).IterateIndices() {

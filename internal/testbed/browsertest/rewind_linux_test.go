@@ -170,8 +170,9 @@ func (page *page) checkSeekBar() {
 	page.click("#rewind-position")
 	middleMs := getValue[float64](page, "(probe.status.rewind.live_ms - probe.status.rewind.start_ms) / 2")
 	page.waitForTrue(fmt.Sprintf("Math.abs(%s - %f) < 4000", getElapsedMs, middleMs))
+	earlierMs := getValue[float64](page, getElapsedMs)
 	page.pressSeekKey(kb.ArrowRight)
-	page.waitForTrue(fmt.Sprintf("probe.status.rewind.is_paused && %s > %f + 1000", getElapsedMs, middleMs))
+	page.waitForTrue(fmt.Sprintf("probe.status.rewind.is_paused && %s > %f + 1000", getElapsedMs, max(middleMs, earlierMs)))
 	page.pressSeekKey(kb.End)
 	page.waitForTrue(isPlayingLive)
 }

@@ -115,8 +115,8 @@ events:
 			result, counts := simulateAndCountLogs(t, source)
 			// A cell without credit withdraws the relays' second paths of audio, and assigns them again once it has credit.
 			secondPathCount := counts["supplier dialed"+secondPathSuffix]
-			if secondPathCount > attendeeCount/4 {
-				t.Errorf("%d second paths were opened, expected at most %d", secondPathCount, attendeeCount/4)
+			if counts["supplier dialed"] > attendeeCount/4 {
+				t.Errorf("%d links were opened, %d of them second paths, expected at most %d", counts["supplier dialed"], secondPathCount, attendeeCount/4)
 			}
 			if dialCount, adoptionCount := counts["supplier dialed"]-secondPathCount, counts["timeline adopted"]; dialCount > attendeeCount/8 || adoptionCount < attendeeCount/2 {
 				t.Errorf("%d other links were opened and %d attendees adopted the timeline, expected at most %d and at least %d", dialCount, adoptionCount, attendeeCount/8, attendeeCount/2)

@@ -86,7 +86,7 @@ The table has the mean of main video in the last three seconds, in percent, one 
 | **The reserve at most 35% of the floor** | 97 | 93 | 94 | 97 | 93 | 99 |
 
 **Wrong guess:** that the cells spent too much. Sending less is much worse, since a delivery under four times the floor earns nothing. The cost of the smaller reserve is up to 3 points of audio in the two seconds after the pause.
-Of the new seeds 9 to 16, six pass the test's limits. Seeds 15 and 16 reach 90% of main video only 5 s after the pause (n-stalls2). The order of sent groups helped too, but gained nothing beside the smaller reserve, and is not in the code.
+Seeds 3 and 4 have 97 and 93 with it. Of the new seeds 9 to 16, six pass the test's limits. Seeds 15 and 16 reach 90% of main video only 5 s after the pause (n-stalls2). The order of sent groups helped too, but gained nothing beside the smaller reserve, and is not in the code.
 
 The next steps are an earlier first report, which changes the ledger, and ranking groups across cells: an office earns three times as much for a byte as the other cells' seeds.
 

@@ -19,6 +19,20 @@ Neither version exceeds the cap. 9710145 violates `rescue_priority` 23 times, wh
 
 The changes for small audiences were narrowed after this commit, since they had also acted in healthy meetings. These sets were not run again.
 
+## On 939440db
+
+The same comparison after those changes and the smaller reserve after a pause, on three further sets. Their range also draws stalls, policers and offices.
+
+| `--first-workload` | Bad seconds | Seconds under 90% main video | Audio, % | Main, % | Good sessions, % | Egress, % | With `audio_stall` | With `cross_region_peer` |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 12800001 | 508 → 344 | 1,067 → 1,008 | 88.3 → 91.4 | 42.3 → 43.7 | 19 → 18 | 11.8 → 11.6 | 14 → 9 | 3 → 0 |
+| 12810001 | 600 → 445 | 1,022 → 1,042 | 86.6 → 90.0 | 35.9 → 36.4 | 11 → 11 | 11.4 → 11.1 | 20 → 10 | 8 → 2 |
+| 12820001 | 630 → 457 | 1,234 → 1,158 | 85.2 → 88.5 | 43.3 → 46.4 | 11 → 11 | 11.1 → 11.2 | 18 → 9 | 2 → 1 |
+| All 192 | 1,738 → 1,246 | 3,323 → 3,208 | | | | | 52 → 28 | 13 → 3 |
+
+That is **72% of the release's bad seconds,** and 15% stall. Neither version exceeds the cap, and only the release violates `rescue_priority`, in 12820202.
+Five stalls are new, and not traced: 12800033 (24 violations), 12800195 (18), 12800118 (6), 12820202 (2) and 12800262 (1).
+
 ## The main job, before this round of changes
 
 `all-browsers` with 4,000 pages and the seeds 88411 to 88413, on 92bd1b33, had 7.11%, 7.06% and 6.91% of egress, against the release's 7.00%, 6.92% and 6.73%. Audio was 99.999% and main video 99.93% to 99.98%.

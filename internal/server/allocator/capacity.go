@@ -20,7 +20,7 @@ const (
 	startShare = 0.4
 	// Control messages lower the rate for audio by at most maxControlShare. More is a burst of joins, which waits for audio.
 	maxControlShare = 0.25
-	// Up to MaxSteadyShare of the floor is kept for audio until the end of each window. More audio relies on the credit of video.
+	// MaxSteadyShare of the floor, at most, is kept for audio until the end of each window. More audio relies on the credit of video.
 	MaxSteadyShare = 0.35
 	// repairShare of the seeds' rate is left for the repairs in their subtrees.
 	repairShare = 0.12

@@ -1,7 +1,6 @@
 package browsertest
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"net/http"
@@ -65,20 +64,10 @@ func TestLatePageRewindsFromAnotherPageAndCatchesUpWhileItsServerIsKilled(t *tes
 	late.pressButton("#rewind-speed")
 	late.checkSoundAndPicture(1.5)
 	late.checkTrue(fmt.Sprintf("probe.toneBlockCounts[%d] > 10 && probe.toneBlockCounts[%d] === 0", topFrequency, shiftedFrequency))
-	// A supplier that lacks processor time leaves its pieces to the server, so the part is played until it has had that time.
-	var earlierBytes [2]float64
-	waitUntil(t, func() error {
-		late.waitForPicture("#stage", laterPicture)
-		bytes := getValue[[2]float64](late, "[probe.status.rewind.peer_bytes, probe.status.rewind.server_bytes]")
-		peerBytes, serverBytes := bytes[0]-earlierBytes[0], bytes[1]-earlierBytes[1]
-		if t.Logf("the page rewound %.0f bytes from its peer and %.0f from servers", peerBytes, serverBytes); peerBytes > serverBytes {
-			return nil
-		}
-		earlierBytes = bytes
-		late.pressSeekKey(kb.Home)
-		late.waitForPicture("#stage", earlierPicture)
-		return errors.New("most bytes came from servers, expected most from the peer")
-	})
+	late.waitForPicture("#stage", laterPicture)
+	if bytes := getValue[[2]float64](late, "[probe.status.rewind.peer_bytes, probe.status.rewind.server_bytes]"); bytes[0] <= bytes[1] {
+		t.Errorf("the page rewound %.0f bytes from its peer and %.0f from servers, expected most from the peer", bytes[0], bytes[1])
+	}
 
 	// On a slow machine the page is too far behind to catch up within waitTimeout.
 	for range getValue[int](late, "Math.max(Math.floor((probe.status.rewind.live_ms - probe.status.rewind.position_ms - 12000) / 10000), 0)") {

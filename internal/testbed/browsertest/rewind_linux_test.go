@@ -284,8 +284,11 @@ func TestRewindKeepsItsPositionThroughARestartOfTheCoreAndAPauseOfAllServers(t *
 	viewer.run(chromedp.KeyEvent("k"))
 	viewer.waitForText("#phase", "Paused")
 	viewer.execute("window.oldBytes = probe.status.server_bytes")
+	pausedMs := getValue[float64](viewer, getElapsedMs)
 	viewer.selectSharing("server-only")
-	viewer.waitForTrue("probe.status.server_bytes < oldBytes && probe.status.rewind.is_paused && probe.status.rewind.has_range && " + getElapsedMs + " < 8000")
+	viewer.waitForTrue("probe.status.server_bytes < oldBytes")
+	// A seek starts at a segment, up to 3 s before its target.
+	viewer.waitForTrue(fmt.Sprintf("probe.status.rewind.is_paused && probe.status.rewind.has_range && Math.abs(%s - %f) <= 3100", getElapsedMs, pausedMs))
 	viewer.pressLabeledButton("Play")
 	viewer.waitForPicture("#stage", earlierPicture)
 

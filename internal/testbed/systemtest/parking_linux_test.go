@@ -54,6 +54,7 @@ type parkedDeployment struct {
 func startParkedDeployment(t *testing.T, seed uint64, serverCount int) (*parkedDeployment, *config.Cluster) {
 	t.Helper()
 	meeting, cluster := writeLoopbackRegions(t, []string{"lab", "home"}, serverCount, requireProducer, func(cluster *config.Cluster) {
+		cluster.Deployment.Settings.Rewind.Enabled = true // Its segments are a kind of stored data.
 		for index := range cluster.Servers {
 			cluster.Servers[index].DeploymentFile = "../../" + initialFileName
 		}

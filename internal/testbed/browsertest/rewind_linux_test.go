@@ -280,7 +280,8 @@ func TestRewindKeepsItsPositionThroughARestartOfTheCoreAndAPauseOfAllServers(t *
 	time.Sleep(20 * time.Second) // This outlasts the 8 s for which the page plays without a server.
 	meeting.handOver(0)
 	viewer.pressSeekKey(kb.Home)
-	viewer.waitForTrue("probe.status.rewind.server_bytes > 0")
+	// A page that has joined before the first segment plays it from its own cache, without a byte from a server.
+	viewer.waitForTrue(fmt.Sprintf("probe.status.rewind.is_active && probe.status.rewind.has_range && %[1]s > 100 && %[1]s < 8000", getElapsedMs))
 	viewer.run(chromedp.KeyEvent("k"))
 	viewer.waitForText("#phase", "Paused")
 	viewer.execute("window.oldBytes = probe.status.server_bytes")
@@ -288,7 +289,7 @@ func TestRewindKeepsItsPositionThroughARestartOfTheCoreAndAPauseOfAllServers(t *
 	viewer.selectSharing("server-only")
 	viewer.waitForTrue("probe.status.server_bytes < oldBytes")
 	// A seek starts at a segment, up to 3 s before its target.
-	viewer.waitForTrue(fmt.Sprintf("probe.status.rewind.is_paused && probe.status.rewind.has_range && Math.abs(%s - %f) <= 3100", getElapsedMs, pausedMs))
+	viewer.waitForTrue(fmt.Sprintf("probe.status.rewind.is_paused && probe.status.rewind.has_range && %[1]s < 8000 && Math.abs(%[1]s - %[2]f) <= 3100", getElapsedMs, pausedMs))
 	viewer.pressLabeledButton("Play")
 	viewer.waitForPicture("#stage", earlierPicture)
 
